@@ -313,7 +313,10 @@ def test_commit_is_unknown_if_the_client_closes_meanwhile(client, proxy, connect
     assert not caught.value.retryable
 
 
-def test_commit_that_expires_while_the_machine_is_suspended_is_unknown(start_node, connect, monkeypatch):
+@pytest.mark.parametrize("stops_wall_clock", [False, True])
+def test_commit_that_expires_while_the_machine_is_suspended_is_unknown(
+    start_node, connect, monkeypatch, stops_wall_clock
+):
     client = connect(start_node("--outcome-retention=4s").endpoint)
     transaction = client.begin_transaction()
     transaction.put(b"a", b"1")
@@ -326,6 +329,8 @@ def test_commit_that_expires_while_the_machine_is_suspended_is_unknown(start_nod
 
     monkeypatch.setattr(transaction, "_send_request", lose_response)
     # A suspension does not advance the monotonic clock.
-    monkeypatch.setattr("xalog._decisions.time", SimpleNamespace(monotonic=lambda: 0.0, time=time.time))
+    suspension_time = time.time()
+    get_wall_time = (lambda: suspension_time) if stops_wall_clock else time.time
+    monkeypatch.setattr("xalog._decisions.time", SimpleNamespace(monotonic=lambda: 0.0, time=get_wall_time))
     with pytest.raises(xalog.OutcomeUnknownError, match="expired"):
         transaction.commit()

@@ -122,7 +122,7 @@ impl Branch {
         let send_rollback =
             || self.client.rollback(RollbackRequest { xid: Some(self.xid.clone()), ..Default::default() });
         let response = self.client.resend_after_failover(send_rollback).await?;
-        if self.commit_time.is_some_and(|time| !response.proves_rollback(time.get_age())) {
+        if self.commit_time.is_some_and(|time| !time.is_rollback_proven(&response)) {
             let reason = format!("the outcome of branch {} may have expired", self.xid);
             return Err(ClientError::Unanswered {
                 endpoint: self.client.get_endpoint().into(),

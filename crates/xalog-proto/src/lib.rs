@@ -4,6 +4,7 @@ mod application_identity;
 mod id_formats;
 mod marked_context;
 mod partial_encoding;
+mod vote_time;
 mod xid;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub use partial_encoding::{EncodedChanges, EncodedCommits, put_bulk_field_header
 pub use prost::bytes::Bytes;
 #[cfg(feature = "grpc")]
 pub use tonic_prost::ProstDecoder;
+pub use vote_time::VoteTime;
 pub use xid::ParseXidError;
 
 /// The encoded `FileDescriptorSet`, for gRPC reflection.

@@ -88,11 +88,12 @@ def remove_commit_time(xid: Xid) -> None:
     _commit_times.pop(xid, None)
 
 
-def _get_commit_age(xid: Xid) -> float:
+def _get_commit_age(xid: Xid, node_time: float) -> float:
     """An upper bound of the seconds since the commit was sent, or infinity if another process sent it."""
     monotonic_time, wall_time = _commit_times.get(xid, (-math.inf, -math.inf))
     # The monotonic clock stops while the machine is suspended, and the wall clock may step back.
-    return max(time.monotonic() - monotonic_time, time.time() - wall_time)
+    # If both have stopped, only the node's clock has that time.
+    return max(time.monotonic() - monotonic_time, time.time() - wall_time, node_time - wall_time)
 
 
 def resolve_outcome(channel: Channel, xid: Xid) -> bool:
@@ -106,7 +107,8 @@ def resolve_outcome(channel: Channel, xid: Xid) -> bool:
             return True
         message = f"the outcome of XID {xid} is unknown: {error.message}"
         raise OutcomeUnknownError(ErrorCode.UNAVAILABLE, message, xid=xid) from error
-    if response.HasField("retained_age_ms") and _get_commit_age(xid) * 1000 >= response.retained_age_ms:
+    commit_age = _get_commit_age(xid, response.time_unix_ms / 1000)
+    if response.HasField("retained_age_ms") and commit_age * 1000 >= response.retained_age_ms:
         message = (
             f"the outcome of XID {xid} is unknown: the node has no record of it, and it may have expired"
         )

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use xalog_proto::{
-    BranchState, GetTransactionResponse, InDoubtBranch, OutcomeExpiry, TransactionBranch, Xid,
+    BranchState, GetTransactionResponse, InDoubtBranch, OutcomeExpiry, TransactionBranch, VoteTime, Xid,
 };
 
 use crate::{
@@ -77,8 +77,8 @@ struct TransactionDescription {
     /// The greatest age of a vote in doubt, unless one is unknown. A commit follows every vote, so it is younger than
     /// all of them but a late duplicate.
     vote_age_ms: Option<u64>,
-    /// Of the oldest vote in doubt, by its node's wall clock.
-    vote_time_unix_ms: Option<i64>,
+    /// Of the votes in doubt on the stores that have reported their time.
+    vote_times: Vec<VoteTime>,
     /// A branch in doubt has the XID of an earlier transaction, to which any outcome may belong.
     is_reused: bool,
     /// Empty unless xalog's coordinator has listed them.
@@ -112,6 +112,7 @@ impl TransactionDescription {
         format_id: i32,
         oldest_vote: Option<&InDoubtBranch>,
         votes: &[&TransactionBranch],
+        vote_times: Vec<VoteTime>,
         earlier_timeline_ids: Vec<u64>,
     ) -> Self {
         let ages_ms: Option<Vec<_>> = votes.iter().map(|vote| vote.age_ms).collect();
@@ -126,7 +127,7 @@ impl TransactionDescription {
             format_id,
             is_in_doubt: oldest_vote.is_some(),
             vote_age_ms: ages_ms.and_then(|ages_ms| ages_ms.into_iter().max()),
-            vote_time_unix_ms: oldest_vote.map(|vote| vote.prepare_time_unix_ms),
+            vote_times,
             is_reused: votes.iter().any(|vote| vote.is_reused),
             participants,
             voters,
@@ -146,14 +147,22 @@ impl TransactionDescription {
     /// Whether the store may have discarded a commit, and then started its XID again for a late duplicate. A vote of
     /// unknown age may be older than any outcome.
     fn may_exceed_retention(&self, response: &GetTransactionResponse) -> bool {
-        // If both clocks of the vote's machine have stopped, only another machine's clock has that time.
-        let times = response.time_unix_ms.zip(self.vote_time_unix_ms);
-        let wall_age_ms = times.map_or(0, |(time, vote_time)| time.saturating_sub(vote_time).max(0) as u64);
+        let compute_age_ms = |time: &VoteTime| Some(time.compute_age_ms(response.time_unix_ms?));
+        let wall_age_ms = self.vote_times.iter().filter_map(compute_age_ms).max().unwrap_or(0);
         let may_be_older = |retained_age_ms| {
             self.vote_age_ms.is_none_or(|age_ms| age_ms.max(wall_age_ms) >= retained_age_ms)
         };
         OutcomeExpiry::from_format_id(self.format_id) == OutcomeExpiry::AfterRetention
             && response.retained_age_ms.is_some_and(may_be_older)
+    }
+
+    fn is_earlier_commit(&self, response: &GetTransactionResponse, branch: &TransactionBranch) -> bool {
+        let precedes_vote = |(decision_unix_s, store_unix_ms)| {
+            self.vote_times.iter().any(|time| time.follows_decision(decision_unix_s, store_unix_ms))
+        };
+        OutcomeExpiry::from_format_id(self.format_id) == OutcomeExpiry::AfterRetention
+            && branch.state() == BranchState::Committed
+            && branch.decision_time_unix_s.zip(response.time_unix_ms).is_some_and(precedes_vote)
     }
 
     /// Whether the store is an old or restored copy that may lack records of the transaction.
@@ -191,7 +200,9 @@ impl TransactionDescription {
         let convert_branch = |branch: &TransactionBranch| {
             let evidence = Evidence::from_state(branch.state(), branch.is_heuristic);
             let may_have_lost_records = may_have_lost_records && self.is_in_doubt;
-            if self.is_reused && !matches!(evidence, Evidence::Inconclusive | Evidence::NotVoted) {
+            if (self.is_reused && !matches!(evidence, Evidence::Inconclusive | Evidence::NotVoted))
+                || self.is_earlier_commit(response, branch)
+            {
                 return (
                     Answer::LOST,
                     "has an outcome that may be that of an earlier transaction with this ID",
@@ -250,6 +261,16 @@ fn find_oldest_vote(response: &GetTransactionResponse) -> Option<&InDoubtBranch>
     list_started_branches(response)
         .filter_map(|branch| branch.in_doubt.as_ref())
         .min_by_key(|vote| vote.prepare_time_unix_ms)
+}
+
+fn list_vote_times(response: &GetTransactionResponse) -> impl Iterator<Item = VoteTime> {
+    response.branches.iter().filter_map(|branch| {
+        Some(VoteTime::new(
+            branch.in_doubt.as_ref()?.prepare_time_unix_ms,
+            response.time_unix_ms?,
+            branch.age_ms,
+        ))
+    })
 }
 
 fn list_earlier_timeline_ids<'a>(responses: impl Iterator<Item = &'a GetTransactionResponse>) -> Vec<u64> {
@@ -321,7 +342,9 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         list_responses().flat_map(|response| &response.branches).filter(|branch| branch.in_doubt.is_some()),
     );
     let earlier_timeline_ids = list_earlier_timeline_ids(list_responses());
-    let description = TransactionDescription::new(xid.format_id, oldest_vote, &votes, earlier_timeline_ids);
+    let vote_times = list_responses().flat_map(list_vote_times).collect();
+    let description =
+        TransactionDescription::new(xid.format_id, oldest_vote, &votes, vote_times, earlier_timeline_ids);
 
     let mut described_answers: Vec<(Option<Answer>, String)> = Vec::new();
     for &(name, response) in answers {
@@ -452,6 +475,7 @@ mod tests {
                 was_unknown: has_word("was_unknown"),
                 age_ms: has_word("prepared").then_some(2000),
                 is_reused: false,
+                decision_time_unix_s: None,
                 owner_subject: String::new(),
                 former_owner_subjects: Vec::new(),
                 applications: Vec::new(),

@@ -112,6 +112,9 @@ fn decode_messages(messages: &[Vec<u8>], own_id: StoreId) -> Result<(u64, Conten
             })?;
         if let Content::Evidence(_, owner_bytes) = &mut content {
             *owner_bytes = suffix.into();
+        } else if let Content::Questions(questions) = &mut content {
+            let vote_times: Vec<_> = postcard::from_bytes(suffix).unwrap_or_default();
+            questions.iter_mut().zip(vote_times).for_each(|(question, time)| question.vote_time = time);
         }
         if contents.insert(store_id.0, content).is_some() {
             return Err(RequestError::from_invalid_argument(format!(
@@ -252,6 +255,9 @@ impl Node {
             let mut bytes = postcard::to_stdvec(&message).expect("encoding cannot fail");
             if let Content::Evidence(_, owner_bytes) = message.content {
                 bytes.extend(owner_bytes);
+            } else if let Content::Questions(questions) = message.content {
+                let vote_times = Vec::from_iter(questions.iter().map(|question| question.vote_time));
+                bytes = postcard::to_extend(&vote_times, bytes).expect("encoding cannot fail");
             }
             bytes
         });
@@ -442,16 +448,21 @@ impl Node {
                 all_questions.extend(questions);
             }
         }
-        let shared_cut = cut.clone();
+        let (shared_cut, unix_time_ms) = (cut.clone(), self.environment.scheduler.get_unix_time_ms());
         let read_evidence = move |node: &Self, mode| match mode {
             ReadMode::CachedOnly if !all_questions.is_empty() => Err(ReadFailure::WouldBlock),
-            _ => collect_evidence(node.get_store_view(), &shared_cut, &all_questions, first_question_index)
-                .and_then(|(evidence, reused_ids)| {
-                    let owner_bytes =
-                        node.encode_report(&shared_cut, &all_questions, &evidence, store_count)?;
-                    Ok((Content::Evidence(evidence, owner_bytes), reused_ids))
-                })
-                .map_err(ReadFailure::Store),
+            _ => collect_evidence(
+                node.get_store_view(),
+                &shared_cut,
+                &all_questions,
+                first_question_index,
+                unix_time_ms,
+            )
+            .and_then(|(evidence, reused_ids)| {
+                let owner_bytes = node.encode_report(&shared_cut, &all_questions, &evidence, store_count)?;
+                Ok((Content::Evidence(evidence, owner_bytes), reused_ids))
+            })
+            .map_err(ReadFailure::Store),
         };
         let (content, reused_ids) = self.run_read(&mut ReadPriority::Admitted, read_evidence).await?;
         Ok((Step::Answered { cut, first_question_index, reused_ids }, content))

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use xalog_log::Manifest;
-use xalog_proto::{BranchState, OutcomeExpiry, StoreKey, Voter, list_marked_voters};
+use xalog_proto::{
+    BranchState, OutcomeExpiry, StoreKey, TransactionBranch, VoteTime, Voter, list_marked_voters,
+};
 
 use crate::{
     error::StoreError,
@@ -30,6 +32,9 @@ pub struct Question {
     voters: Vec<Voter>,
     /// An upper bound. Unknown after a restart of the branch's store.
     age_ms: Option<u64>,
+    /// It follows the encoded message, where release 0.3.0 ignores it. `None` from a store of that release.
+    #[serde(skip)]
+    pub vote_time: Option<VoteTime>,
 }
 
 fn list_voters(vote: &PrepareRecord) -> Vec<Voter> {
@@ -39,7 +44,12 @@ fn list_voters(vote: &PrepareRecord) -> Vec<Voter> {
 impl Question {
     pub fn from_branch(branch: &InDoubtBranch, unix_time_ms: i64) -> Self {
         let age_ms = measure_vote_age_ms(branch.start_time, &branch.vote, unix_time_ms);
-        Self { id: branch.vote.id.clone(), voters: list_voters(&branch.vote), age_ms }
+        let vote_time = Some(VoteTime::new(branch.vote.time_unix_ms, unix_time_ms, age_ms));
+        Self { id: branch.vote.id.clone(), voters: list_voters(&branch.vote), age_ms, vote_time }
+    }
+
+    fn has_foreign_format(&self) -> bool {
+        OutcomeExpiry::from_format_id(self.id.get_format_id()) == OutcomeExpiry::AfterRetention
     }
 }
 
@@ -97,6 +107,7 @@ pub(super) fn collect_evidence(
     cut: &Cut,
     questions: &[Question],
     first_question_index: usize,
+    unix_time_ms: i64,
 ) -> Result<(Vec<Evidence>, BTreeSet<BranchId>), StoreError> {
     let mut votes = BTreeMap::<&[u8], Vec<&InDoubtBranch>>::new();
     for branch in &cut.branches {
@@ -116,10 +127,12 @@ pub(super) fn collect_evidence(
         // A commit follows the vote. Another store's vote may precede this store's first record.
         let own_branch = index.checked_sub(first_question_index).and_then(|index| cut.branches.get(index));
         let vote_sequence = own_branch.map_or(0, |branch| branch.sequence);
-        OutcomeExpiry::from_format_id(question.id.get_format_id()) == OutcomeExpiry::AfterRetention
+        let wall_age_ms = question.vote_time.map_or(0, |time| time.compute_age_ms(unix_time_ms));
+        question.has_foreign_format()
             && first_sequence.is_none_or(|sequence| vote_sequence < sequence)
-            && retained_age_ms
-                .is_some_and(|retained_ms| question.age_ms.is_none_or(|age_ms| age_ms >= retained_ms))
+            && retained_age_ms.is_some_and(|retained_ms| {
+                question.age_ms.is_none_or(|age_ms| age_ms.max(wall_age_ms) >= retained_ms)
+            })
     };
     let may_have_discarded_commit = |question: &Question| {
         let coverage = cut.released.find_coverage(question.id.get_transaction_key());
@@ -153,8 +166,14 @@ pub(super) fn collect_evidence(
         // Without a list of participants, a store that shows one branch may have had another.
         let may_lack_commit =
             lacks_vote || (question.voters.is_empty() && !has_decision(BranchState::RolledBack));
+        let precedes_vote = |commit: &TransactionBranch| {
+            let times = question.vote_time.zip(commit.decision_time_unix_s);
+            question.has_foreign_format()
+                && times.is_some_and(|(vote_time, time)| vote_time.follows_decision(time, unix_time_ms))
+        };
+        let mut commits = decided.list_commits().map(|(id, _)| &decided.branches[id]);
         Ok(if has_decision(BranchState::Committed) {
-            Evidence::Committed
+            if commits.all(precedes_vote) { Evidence::MayBeLost } else { Evidence::Committed }
         } else if !decided.is_complete
             || !own_voters.iter().all(is_intact)
             // After an expiry, even a rollback may be that of a late duplicate.

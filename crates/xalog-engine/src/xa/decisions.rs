@@ -243,11 +243,13 @@ impl Node {
             },
         );
         let ((durable_at, heuristic), was_unknown) = decided.await?;
+        let retained_age_ms = was_unknown.then(|| self.get_retained_age_ms(&id)).flatten();
         let response = Response::Rollback(RollbackResponse {
             state: BranchState::RolledBack.into(),
             was_unknown,
             heuristic,
-            retained_age_ms: was_unknown.then(|| self.get_retained_age_ms(&id)).flatten(),
+            retained_age_ms,
+            time_unix_ms: retained_age_ms.map(|_| self.environment.scheduler.get_unix_time_ms()),
         });
         Ok(Reply::new(response, self.cover_forget(durable_at, heuristic)))
     }

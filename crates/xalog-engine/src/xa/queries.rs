@@ -103,10 +103,11 @@ impl Node {
         let has_accepted_loss = manifest.get_accepted_loss_bound() > 0;
         let (retained_age_ms, unix_time_ms) =
             (self.get_retained_age_ms(&id), self.environment.scheduler.get_unix_time_ms());
+        let time_unix_ms = retained_age_ms.map(|_| unix_time_ms);
         let response = self.with_branch(&id, permissions, ReadPriority::Admitted, |shard, lookup| match lookup {
             BranchLookup::Released | BranchLookup::Expired => Err(RequestError::from_state("report", &id, &lookup)),
             lookup if self.is_unproven_rollback(&id, &lookup) => {
-                Ok(GetBranchResponse { has_unproven_rollback: true, may_have_lost_records: has_accepted_loss, retained_age_ms, ..Default::default() })
+                Ok(GetBranchResponse { has_unproven_rollback: true, may_have_lost_records: has_accepted_loss, retained_age_ms, time_unix_ms, ..Default::default() })
             }
             lookup => Ok(GetBranchResponse {
                 was_heuristic: matches!(lookup, BranchLookup::Decided { outcome, is_heuristic, .. } if is_heuristic || outcome.is_heuristic()),
@@ -121,6 +122,7 @@ impl Node {
                 heuristic: shard.heuristics.get(&id).map(|heuristic| heuristic.to_message(&id)),
                 age_ms: shard.prepared.get(&id).and_then(|branch| measure_vote_age_ms(branch.start_time, &branch.vote, unix_time_ms)),
                 retained_age_ms,
+                time_unix_ms,
             }),
         });
         Ok(self.reply_at_log_end(Response::GetBranch(response.await?)))

@@ -94,7 +94,11 @@ impl DecidedBranches {
                     self.outcome_sequences.insert(id.clone(), entry.version);
                     self.owner_numbers.extend((owner_number != 0).then(|| (id.clone(), owner_number)));
                     if !is_expired(key, time, expiry_unix_s) {
-                        let branch = TransactionBranch { xid: Some(id.to_xid()), ..outcome.to_branch() };
+                        let branch = TransactionBranch {
+                            xid: Some(id.to_xid()),
+                            decision_time_unix_s: Some(time),
+                            ..outcome.to_branch()
+                        };
                         self.branches.insert(id, branch);
                     }
                 }

@@ -42,12 +42,14 @@ async fn run_action(node: &TestNode, branch: &str, action: &str, key: &str) {
             let request = RollbackRequest { xid, heuristic_reason, ..Default::default() };
             node.send_rollback(request).await.unwrap();
         }
+        "step" => node.scheduler.adjust_unix_time(2 * RETENTION.as_millis() as i64),
         "release" => drop(node.release("booking", "bookinh").await.unwrap()),
         _ => panic!("action {action} is unknown"),
     }
 }
 
-/// Returns the assessment, and the visibility of the last write of `a1`.
+/// Returns the assessment, and the visibility of the last write of `a1`. Besides the events of the shared cases,
+/// `STORE:step` moves a wall clock forward by twice the retention, and `wait` lets 3/4 of the retention pass.
 async fn run_case(events: &[&str]) -> [String; 2] {
     let nodes = create_fleet(EngineOptions { outcome_retention: Some(RETENTION), ..get_small_options() });
     sleep(2 * RETENTION).await;
@@ -62,6 +64,7 @@ async fn run_case(events: &[&str]) -> [String; 2] {
                 }
             }
             None if *event == "expire" => sleep(2 * RETENTION).await,
+            None if *event == "wait" => sleep(3 * RETENTION / 4).await,
             None if *event == "flush" => {
                 for node in &nodes {
                     node.engine.write_checkpoint().await.unwrap();
@@ -104,6 +107,31 @@ async fn assessment_and_snapshot_follow_the_shared_cases() {
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// For the other store, a step of its own clock equals a suspension of the vote's machine.
+#[tokio::test(start_paused = true)]
+async fn missing_outcome_is_doubted_if_the_vote_is_old_by_the_clock_of_the_other_store() {
+    assert_eq!(run_case(&["a1:vote", "b:step"]).await, ["unknown", "refused"]);
+    assert_eq!(run_case(&["a:step", "a1:vote"]).await, ["rollback?", "flagged"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_that_precedes_a_vote_does_not_decide_it() {
+    let events = ["a1:vote", "b1:vote", "a1:commit", "expire", "flush", "b1:commit", "wait", "a1:vote"];
+    assert_eq!(run_case(&events).await, ["unknown", "refused"]);
+    assert_eq!(run_case(&["b1:vote", "b1:commit", "wait", "a1:vote"]).await, ["unknown", "refused"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_step_of_one_clock_makes_a_commit_precede_its_vote() {
+    for (step, index) in
+        ["a:step", "b:step"].into_iter().flat_map(|step| [0, 2, 3].map(|index| (step, index)))
+    {
+        let mut events = vec!["a1:vote", "b1:vote", "b1:commit"];
+        events.insert(index, step);
+        assert_eq!(run_case(&events).await, ["commit", "shown"], "{events:?}");
+    }
 }
 
 /// An open bug: see `journal/bugs/unexpired-outcome-decides-reused-xid.md`.

@@ -351,16 +351,18 @@ class RollbackRequest(_message.Message):
     def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., condition: _Optional[_Union[RollbackCondition, str]] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., is_verified: _Optional[bool] = ..., expected_vote: _Optional[_Union[ExpectedVote, _Mapping]] = ...) -> None: ...
 
 class RollbackResponse(_message.Message):
-    __slots__ = ("state", "was_unknown", "heuristic", "retained_age_ms")
+    __slots__ = ("state", "was_unknown", "heuristic", "retained_age_ms", "time_unix_ms")
     STATE_FIELD_NUMBER: _ClassVar[int]
     WAS_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_FIELD_NUMBER: _ClassVar[int]
     RETAINED_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    TIME_UNIX_MS_FIELD_NUMBER: _ClassVar[int]
     state: BranchState
     was_unknown: bool
     heuristic: bool
     retained_age_ms: int
-    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., was_unknown: _Optional[bool] = ..., heuristic: _Optional[bool] = ..., retained_age_ms: _Optional[int] = ...) -> None: ...
+    time_unix_ms: int
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., was_unknown: _Optional[bool] = ..., heuristic: _Optional[bool] = ..., retained_age_ms: _Optional[int] = ..., time_unix_ms: _Optional[int] = ...) -> None: ...
 
 class RecoverRequest(_message.Message):
     __slots__ = ("page_size", "page_token", "filter")
@@ -517,7 +519,7 @@ class GetBranchRequest(_message.Message):
     def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ...) -> None: ...
 
 class GetBranchResponse(_message.Message):
-    __slots__ = ("state", "in_doubt", "heuristic", "was_heuristic", "may_have_lost_records", "has_unproven_rollback", "age_ms", "retained_age_ms")
+    __slots__ = ("state", "in_doubt", "heuristic", "was_heuristic", "may_have_lost_records", "has_unproven_rollback", "age_ms", "retained_age_ms", "time_unix_ms")
     STATE_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_FIELD_NUMBER: _ClassVar[int]
@@ -526,6 +528,7 @@ class GetBranchResponse(_message.Message):
     HAS_UNPROVEN_ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     AGE_MS_FIELD_NUMBER: _ClassVar[int]
     RETAINED_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    TIME_UNIX_MS_FIELD_NUMBER: _ClassVar[int]
     state: BranchState
     in_doubt: InDoubtBranch
     heuristic: HeuristicBranch
@@ -534,7 +537,8 @@ class GetBranchResponse(_message.Message):
     has_unproven_rollback: bool
     age_ms: int
     retained_age_ms: int
-    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ..., was_heuristic: _Optional[bool] = ..., may_have_lost_records: _Optional[bool] = ..., has_unproven_rollback: _Optional[bool] = ..., age_ms: _Optional[int] = ..., retained_age_ms: _Optional[int] = ...) -> None: ...
+    time_unix_ms: int
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ..., was_heuristic: _Optional[bool] = ..., may_have_lost_records: _Optional[bool] = ..., has_unproven_rollback: _Optional[bool] = ..., age_ms: _Optional[int] = ..., retained_age_ms: _Optional[int] = ..., time_unix_ms: _Optional[int] = ...) -> None: ...
 
 class ForgetRequest(_message.Message):
     __slots__ = ("xid",)

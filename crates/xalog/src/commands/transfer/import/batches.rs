@@ -88,7 +88,7 @@ impl BatchWriter {
             let Some(response) = self.settle_attempt(xid, &mut retries).await.map_err(create_failure)? else {
                 return Ok(());
             };
-            if may_have_committed && !response.proves_rollback(commit_time.get_age()) {
+            if may_have_committed && !commit_time.is_rollback_proven(&response) {
                 return Err(BatchFailure { error: OutcomeExpired.into(), may_have_committed });
             }
             check_latest_run(&self.progress_path, self.import_id, self.epoch)

@@ -27,6 +27,12 @@ final class OutcomeResolver {
             return Math.max(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - monotonicNanos),
                     System.currentTimeMillis() - unixMillis);
         }
+
+        /** If both of this machine's clocks have stopped, only the node's has that time. */
+        boolean mayHaveExpired(RollbackResponse response) {
+            long ageMillis = Math.max(getAgeMillis(), response.getTimeUnixMs() - unixMillis);
+            return Long.compareUnsigned(ageMillis, response.getRetainedAgeMs()) >= 0;
+        }
     }
 
     /** For the commit itself, which was sent after commitTime. */
@@ -49,8 +55,7 @@ final class OutcomeResolver {
             throw new OutcomeUnknownException(xid, exception);
         }
         CommitTime commitTime = COMMIT_TIMES.get(xid);
-        if (response.hasRetainedAgeMs() && (commitTime == null
-                || Long.compareUnsigned(commitTime.getAgeMillis(), response.getRetainedAgeMs()) >= 0)) {
+        if (response.hasRetainedAgeMs() && (commitTime == null || commitTime.mayHaveExpired(response))) {
             throw new OutcomeUnknownException(xid, "the node has no record of it, and it may have expired", null);
         }
         return false;

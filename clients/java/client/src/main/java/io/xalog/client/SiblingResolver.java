@@ -191,7 +191,10 @@ final class SiblingResolver {
                 branch = branch.toBuilder().setRetainedAgeMs(response.getRetainedAgeMs()).build();
             }
         }
-        Answer answer = weighSibling(branch, ageMillis -> mayHaveReachedAge(vote, ageMillis));
+        // If both clocks of the vote's machine have stopped, only another machine's clock has that time.
+        long wallAgeMillis = Math.max(0, branch.getTimeUnixMs() - vote.branch().getInDoubt().getPrepareTimeUnixMs());
+        Answer answer = weighSibling(branch,
+                ageMillis -> Long.compareUnsigned(wallAgeMillis, ageMillis) >= 0 || mayHaveReachedAge(vote, ageMillis));
         if (answer == Answer.COMMITTED && !vote.branch().getInDoubt().getOwner().isEmpty()) {
             checkCommitOwner(vote, sibling, siblingNode);
         }

@@ -1,8 +1,10 @@
 package io.xalog.client;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.OutcomeResolver.CommitTime;
+import io.xalog.v1.RollbackResponse;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +16,15 @@ class CommitTimeTest {
         CommitTime now = CommitTime.now();
         long startMillis = now.unixMillis() - 2 * HOUR_MILLIS;
         assertTrue(new CommitTime(now.monotonicNanos(), startMillis).getAgeMillis() > HOUR_MILLIS);
+    }
+
+    @Test
+    void commitThatIsOldByTheNodesClockMayHaveExpired() {
+        CommitTime now = CommitTime.now();
+        RollbackResponse.Builder response = RollbackResponse.newBuilder().setRetainedAgeMs(HOUR_MILLIS);
+        assertFalse(now.mayHaveExpired(response.build()));
+        assertFalse(now.mayHaveExpired(response.setTimeUnixMs(now.unixMillis() - HOUR_MILLIS).build()));
+        assertTrue(now.mayHaveExpired(response.setTimeUnixMs(now.unixMillis() + HOUR_MILLIS).build()));
     }
 
     @Test

@@ -46,6 +46,8 @@ class OrphanResolverTest {
     private volatile Duration branchAge = Duration.ZERO;
     /** The age of the node's time of the prepare, by the JVM's clock. */
     private volatile Duration prepareAge = Duration.ZERO;
+    /** How far the sibling's clock is ahead of the JVM's. Empty for a node of release 0.3, which reports no time. */
+    private volatile Optional<Duration> siblingClockOffset = Optional.empty();
     private volatile boolean isSiblingFull;
     private volatile int siblingCount = 1;
     /** Empty after a restart of the node. */
@@ -59,9 +61,8 @@ class OrphanResolverTest {
     private volatile XalogXid refusedXid;
     private volatile boolean lastHasSibling;
 
-    /** A manager that has seen every transaction begin, and has no record. */
-    private final class EmptyManager extends ManagerAdapter {
-        EmptyManager(DecisionLog log) {
+    private final class ScriptedManager extends EmptyManager {
+        ScriptedManager(DecisionLog log) {
             super(FORMAT_ID, log);
         }
 
@@ -77,28 +78,8 @@ class OrphanResolverTest {
         }
 
         @Override
-        protected boolean hasSeenTransaction(Xid xid) {
-            return true;
-        }
-
-        @Override
         protected OptionalLong findEarliestStartMillis(Xid xid) {
             return xidMillis;
-        }
-
-        @Override
-        protected boolean acceptsUnmarkedBranch(Xid xid) {
-            return false;
-        }
-
-        @Override
-        protected Object getCurrentTransaction() {
-            return null;
-        }
-
-        @Override
-        protected ManagedTransaction findManagedTransaction() {
-            return null;
         }
     }
 
@@ -148,6 +129,9 @@ class OrphanResolverTest {
             response.getErrorBuilder().setCode(ErrorCode.ERROR_CODE_PERMISSION_DENIED);
         } else if (request.hasGetBranch()) {
             response.getGetBranchBuilder();
+            siblingClockOffset.ifPresent(offset -> response.getGetBranchBuilder()
+                    .setRetainedAgeMs(RETAINED_AGE.toMillis())
+                    .setTimeUnixMs(System.currentTimeMillis() + offset.toMillis()));
         } else if (!request.hasRollback()) {
             response.getGetStoreInfoBuilder().setProtocolVersion(StreamOpener.PROTOCOL_VERSION)
                     .getPointBuilder().setStoreId(ByteString.copyFrom(HexFormat.of().parseHex(siblingStoreId)));
@@ -167,7 +151,7 @@ class OrphanResolverTest {
             earlierRunId = new RunHistory(log).getCurrentRunId();
             sibling.getClient().getStoreId();
             OpenClients.addClient(sibling.getClient());
-            ManagerAdapter manager = new EmptyManager(log);
+            ManagerAdapter manager = new ScriptedManager(log);
             manager.installAdapter();
             try {
                 new OrphanResolver(manager, node.getClient().getNode()).startResolution();
@@ -189,6 +173,14 @@ class OrphanResolverTest {
     void orphanStaysInDoubtIfItsContextOmitsASibling() throws Exception {
         siblingCount = 200;
         assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    @Test
+    void knownBugOrphanWithVeryManySiblingsIsRolledBack() throws Exception {
+        siblingCount = 200;
+        List<XalogXid> xids = runResolver();
+        KnownBugs.expectFailure("some-orphans-need-an-operator",
+                () -> assertEquals(List.of(FIRST_XID, LAST_XID), xids));
     }
 
     @Test
@@ -227,6 +219,20 @@ class OrphanResolverTest {
     void stepOfTheNodesClockDoesNotHideThatTheSiblingsCommitMayHaveExpired() throws Exception {
         monotonicAge = Optional.of(RETAINED_AGE);
         assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    @Test
+    void stoppedClocksOfTheNodeDoNotHideThatTheSiblingsCommitMayHaveExpired() throws Exception {
+        monotonicAge = Optional.of(Duration.ZERO);
+        siblingClockOffset = Optional.of(RETAINED_AGE.multipliedBy(2));
+        assertEquals(List.of(LAST_XID), runResolver());
+    }
+
+    @Test
+    void slowClockOfTheSiblingKeepsNoOrphanInDoubt() throws Exception {
+        monotonicAge = Optional.of(Duration.ZERO);
+        siblingClockOffset = Optional.of(RETAINED_AGE.multipliedBy(-2));
+        assertEquals(List.of(FIRST_XID, LAST_XID), runResolver());
     }
 
     @Test

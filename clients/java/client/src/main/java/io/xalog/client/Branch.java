@@ -6,6 +6,7 @@ import io.xalog.v1.BranchState;
 import io.xalog.v1.Completion;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
+import io.xalog.v1.GetBranchResponse;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.Operation;
@@ -30,6 +31,8 @@ import java.util.function.Supplier;
  */
 final class Branch extends XaBranch {
     private static final AtomicLong NEXT_LOCK_RANK = new AtomicLong();
+    /** Equals no context that the client sends with a vote. */
+    private static final ByteString NO_VOTE_CONTEXT = ByteString.copyFromUtf8("no vote");
 
     private final XalogClient client;
     /** Null outside a fleet. */
@@ -45,6 +48,8 @@ final class Branch extends XaBranch {
     private ByteString token = ByteString.EMPTY;
     /** Null unless {@link #selectVoteStream} was called. */
     private MultiplexStream voteStream;
+    /** That of the unmarked vote. It is set before the vote is sent, and a repetition does not change it. */
+    private volatile ByteString voteContext = NO_VOTE_CONTEXT;
 
     // The fields below are written under the monitor, which is never held during a request.
     /** The node may hold locks for this branch. */
@@ -391,8 +396,10 @@ final class Branch extends XaBranch {
 
     /** The vote has the manager's XID, and the manager's log decides it. */
     Request startUnmarkedVote(boolean mayVoteReadOnly, boolean completesBranch) {
-        ByteString context = ManagerAdapter.buildCoordinatorContext(this);
-        return startVote(mayVoteReadOnly, context, parent != null, completesBranch);
+        if (voteContext.equals(NO_VOTE_CONTEXT)) {
+            voteContext = ManagerAdapter.buildCoordinatorContext(this);
+        }
+        return startVote(mayVoteReadOnly, voteContext, parent != null, completesBranch);
     }
 
     /** The vote fails with that stream, so it cannot outlive the history point and the proof that it relies on. */
@@ -490,8 +497,21 @@ final class Branch extends XaBranch {
             return true;
         } catch (XalogException exception) {
             recordRollbackFailure(exception);
+            if (isCompleting && exception instanceof PermissionDeniedException) {
+                return hasForeignVote();
+            }
             // An operator can commit a branch that has voted early.
             return !isCompleting && (earlyVote == null || !exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED));
+        }
+    }
+
+    /** Whether another branch has voted under the XID, so that this one never can. */
+    private boolean hasForeignVote() {
+        try {
+            GetBranchResponse response = client.getNode().getBranch(getXid());
+            return response.hasInDoubt() && !response.getInDoubt().getCoordinatorContext().equals(voteContext);
+        } catch (XalogException exception) {
+            return false;
         }
     }
 
@@ -511,7 +531,14 @@ final class Branch extends XaBranch {
         if (earlyVote != null) {
             earlyVote.getCall().abandonCall();
         }
-        return client.getNode().startRollbackOnce(initialXid);
+        return client.getNode().startRollbackOnce(buildRollback(initialXid));
+    }
+
+    /** A JVM from the same memory image may use a manager's XID too, so the request spares any vote but this one's. */
+    MultiplexRequest.Builder buildRollback(XalogXid xid) {
+        MultiplexRequest.Builder request = NodeApi.buildRollback(xid);
+        request.getRollbackBuilder().getExpectedVoteBuilder().setCoordinatorContext(voteContext);
+        return request;
     }
 
     private Request startExecute(List<Operation> operations) {

@@ -13,14 +13,16 @@ import java.util.regex.Pattern;
 
 /**
  * The coordinator_context of a branch: the manager's run that prepared it, the JVM's time then, and the other branches
- * of its transaction that vote. The text is "RUN_ID @UNIX_MILLIS", and then " STORE_ID/LENGTH:SUFFIX" for each sibling,
- * all in hexadecimal. The sibling's branch qualifier is the first LENGTH bytes of this branch's, and then SUFFIX.
+ * of its transaction that vote. The text is "RUN_ID @UNIX_MILLIS #NONCE", and then " STORE_ID/LENGTH:SUFFIX" for each
+ * sibling, all in hexadecimal. NONCE tells the votes of two JVMs from one memory image apart.
+ * The sibling's branch qualifier is the first LENGTH bytes of this branch's, and then SUFFIX.
  * " ..." follows if not all siblings fit. Release 0.3 wrote no time, earlier clients no /LENGTH, and release 0.2 wrote
  * LOG_ID/RUN_ID, which parses as the run LOG_ID without siblings. assessment.rs also reads the store IDs.
  */
 record BranchContext(String runId, OptionalLong unixMillis, List<Sibling> siblings, boolean isTruncated) {
     /** The node's limit. */
     private static final int MAX_LENGTH = 4096;
+    private static final int NONCE_LENGTH = 6;
     private static final String TRUNCATION_MARKER = " ...";
     private static final HexFormat HEX = HexFormat.of();
     private static final Pattern TIME_PATTERN = Pattern.compile(" @(\\p{XDigit}{1,16})");
@@ -53,6 +55,7 @@ record BranchContext(String runId, OptionalLong unixMillis, List<Sibling> siblin
     static ByteString encodeContext(XalogXid xid, String runId, List<Sibling> siblings) {
         StringBuilder text =
                 new StringBuilder(runId).append(" @").append(Long.toHexString(System.currentTimeMillis()));
+        text.append(" #").append(HEX.formatHex(TransactionIds.createNonce(), Long.BYTES - NONCE_LENGTH, Long.BYTES));
         byte[] ownQualifier = xid.getBranchQualifier();
         for (Sibling sibling : siblings) {
             byte[] qualifier = sibling.xid().getBranchQualifier();

@@ -3,6 +3,7 @@ package io.xalog.client;
 import io.xalog.client.TransactionIds.TransactionId;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
+import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -212,6 +213,11 @@ final class FleetBranch extends XaBranch {
                 .toList();
     }
 
+    /** For the manager's XID on one of {@link #listPreparedClients}. */
+    MultiplexRequest.Builder buildRollback(XalogClient client) {
+        return findStoreBranch(client).buildRollback(getXid());
+    }
+
     /**
      * Rolls back a branch whose vote the manager lacks, so that no response is needed. Returns false if an operator
      * has committed part of it.
@@ -219,7 +225,7 @@ final class FleetBranch extends XaBranch {
     boolean abort() {
         tryRollBackActiveBranches();
         List<CompletableFuture<MultiplexResponse>> responses = listPreparedClients().stream()
-                .map(client -> client.getNode().deliverDecision(NodeApi.buildRollback(getXid()).build()).copy()
+                .map(client -> client.getNode().deliverDecision(buildRollback(client).build()).copy()
                         .completeOnTimeout(
                                 MultiplexResponse.getDefaultInstance(), ROLLBACK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
                 .toList();

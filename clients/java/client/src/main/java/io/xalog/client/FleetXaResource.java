@@ -189,7 +189,7 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
             for (XalogClient client : clients) {
                 NodeApi node = client.getNode();
                 try {
-                    decisions.add(!isCommit ? node.startRollback(xid)
+                    decisions.add(!isCommit ? startRollback(client, xid, branch)
                             : fleet == null ? node.replayCommit(xid) : node.startCommit(xid));
                 } catch (XalogException failure) {
                     results.addFailure(convertDecisionFailure(failure));
@@ -205,6 +205,11 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
                 branch.unregisterBranch();
             }
         }
+    }
+
+    private static NodeApi.Decision startRollback(XalogClient client, XalogXid xid, FleetBranch branch) {
+        NodeApi node = client.getNode();
+        return branch == null ? node.startRollback(xid) : node.startRollback(branch.buildRollback(client));
     }
 
     /** The stores that may have a branch which this JVM no longer tracks. Those without a client fail results. */

@@ -219,7 +219,11 @@ final class NodeApi {
     }
 
     Decision startRollback(XalogXid xid) {
-        return startDecision(buildRollback(xid), requestTimeout);
+        return startRollback(buildRollback(xid));
+    }
+
+    Decision startRollback(MultiplexRequest.Builder request) {
+        return startDecision(request, requestTimeout);
     }
 
     /**
@@ -233,8 +237,8 @@ final class NodeApi {
     }
 
     /** Waits for one attempt only. */
-    Decision startRollbackOnce(XalogXid xid) {
-        return startDecision(buildRollback(xid), Duration.ZERO);
+    Decision startRollbackOnce(MultiplexRequest.Builder request) {
+        return startDecision(request, Duration.ZERO);
     }
 
     /** The in-doubt and the heuristically decided branches, with their coordinator contexts. */

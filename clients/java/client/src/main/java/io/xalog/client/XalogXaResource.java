@@ -162,8 +162,9 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
             return;
         }
         try {
-            new XaDecisions(xid, false, branch != null)
-                    .waitForResults(List.of(getNode(xid).startRollback(xid)));
+            NodeApi.Decision decision =
+                    getNode(xid).startRollback(branch == null ? NodeApi.buildRollback(xid) : branch.buildRollback(xid));
+            new XaDecisions(xid, false, branch != null).waitForResults(List.of(decision));
         } catch (XAException exception) {
             if (branch != null && exception.getCause() instanceof XalogException failure) {
                 branch.recordRollbackFailure(failure);

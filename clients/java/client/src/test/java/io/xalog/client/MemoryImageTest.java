@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.xalog.client.RequestProxy.Fault;
 import io.xalog.client.TransactionIds.Series;
 import io.xalog.client.TransactionIds.TransactionId;
+import io.xalog.client.log.DecisionLog;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.MultiplexRequest;
@@ -174,7 +175,7 @@ class MemoryImageTest extends FleetFixture {
     }
 
     @Test
-    void knownBugRollbackUnderAManagersXidLeavesTheVoteOfTheOriginal() throws Exception {
+    void rollbackUnderAManagersXidLeavesTheVoteOfTheOriginal() throws Exception {
         resource = session.getXAResource();
         preparePut();
         useClient(configureClient(proxies.get(0).getEndpoint()));
@@ -182,8 +183,62 @@ class MemoryImageTest extends FleetFixture {
         Branch branch = new Branch(client, xid, LONG_TIMEOUT, false);
         assertThrows(XalogException.class, () -> branch.submit(() -> List.of(Operations.put(OTHER_KEY, VALUE))));
         branch.abort();
-        List<XalogXid> inDoubtXids = listInDoubtXids(0);
-        KnownBugs.expectFailure("cloned-coordinator-repeats-xids", () -> assertEquals(List.of(xid), inDoubtXids));
+        assertEquals(List.of(xid), listInDoubtXids(0));
+    }
+
+    /** The vote of the original has the XID and the run of the copy's, whose request is lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unansweredVoteUnderAManagersXidLeavesTheVoteOfTheOriginal(boolean usesFleet) throws Exception {
+        XalogXid managerXid = new XalogXid(usesFleet ? 78 : 79, new byte[] {1}, new byte[] {1});
+        ManagerAdapter manager = installManager(managerXid);
+        XalogClient copy = closeAfterTest(
+                configureClient(proxies.get(0).getEndpoint()).setDeferredLocking(true).build());
+        manager.startRecovery(client, null);
+        manager.startRecovery(copy, null);
+        prepareAsOriginal(managerXid);
+
+        FleetSession copyFleetSession = closeAfterTest(new XalogFleet(List.of(copy))).createSession();
+        XalogSession copySession = usesFleet ? copyFleetSession.getSession(copy) : copy.createSession();
+        XAResource copyResource = usesFleet ? copyFleetSession.getXAResource() : copySession.getXAResource();
+        copyResource.start(managerXid, XAResource.TMNOFLAGS);
+        copySession.put(OTHER_KEY, VALUE);
+        copyResource.end(managerXid, XAResource.TMSUCCESS);
+        proxies.get(0).setFault(RequestProxy::isVote, Fault.LOSE_REQUEST);
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> copyResource.prepare(managerXid));
+        // It follows the rollback on the copy's stream.
+        assertEquals(BranchState.BRANCH_STATE_PREPARED, copy.getNode().getBranch(managerXid).getState());
+    }
+
+    /** The copy's manager has no such transaction, so it rolls back whatever its recovery lists. */
+    @Test
+    void knownBugRecoveryOfACopyDoesNotListTheVoteOfTheOriginal() throws Exception {
+        XalogXid managerXid = new XalogXid(80, new byte[] {1}, new byte[] {1});
+        ManagerAdapter manager = installManager(managerXid);
+        manager.startRecovery(client, null);
+        prepareAsOriginal(managerXid);
+        List<Xid> listedXids = recoverXids(manager.startRecovery(createClient(node), null));
+        KnownBugs.expectFailure("cloned-coordinator-repeats-xids", () -> assertEquals(List.of(), listedXids));
+    }
+
+    private ManagerAdapter installManager(XalogXid managerXid) throws Exception {
+        DecisionLog log = closeAfterTest(DecisionLog.openLog(directory.resolve("decisions")));
+        ManagerAdapter manager = new EmptyManager(managerXid.getFormatId(), log) {
+            @Override
+            protected boolean tryDeferLocks(Xid branchXid, Runnable sender) {
+                return true;
+            }
+        };
+        manager.installAdapter();
+        closeAfterTest(manager::uninstallAdapter);
+        return manager;
+    }
+
+    /** The branch is not registered, as if it were in another JVM. */
+    private void prepareAsOriginal(XalogXid managerXid) {
+        Branch original = new Branch(client, managerXid, LONG_TIMEOUT, false);
+        original.submit(() -> List.of(Operations.put(KEY, VALUE)));
+        original.prepare(false);
     }
 
     /** Only the stream of a third store is older than the ID. As in a copy, it appears open and never responds. */

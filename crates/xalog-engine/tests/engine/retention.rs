@@ -48,6 +48,16 @@ async fn a_forward_step_expires_nothing() {
     assert!(!is_retained(&node, "x").await);
 }
 
+/// An open bug: see `journal/bugs/repeated-decision-after-expiry.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repeated commit has got UNKNOWN_XID")]
+async fn a_commit_that_is_repeated_after_the_retention_gets_the_same_answer() {
+    let node = TestNode::create(build_options());
+    commit_branch(&node, "x").await;
+    run_for_days(2 * RETENTION_DAYS + 1).await;
+    assert!(is_retained(&node, "x").await, "the repeated commit has got UNKNOWN_XID");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_clock_that_is_corrected_during_a_restart_expires_nothing() {
     let node = TestNode::create(build_options());

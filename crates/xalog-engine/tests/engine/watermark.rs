@@ -88,6 +88,19 @@ async fn wrong_clock_of_a_client_is_refused_and_does_not_affect_the_others() {
     }
 }
 
+/// An open bug: see `journal/bugs/wrong-clocks-refuse-work.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the watermark is ahead of the corrected clocks")]
+async fn ordered_ids_start_again_once_the_fast_clocks_of_a_node_and_a_client_are_corrected() {
+    let node = create_node();
+    node.scheduler.adjust_unix_time(YEAR_MS);
+    node.write_own_key(node.create_owner(0).create_xid(0), Completion::Commit).await.unwrap();
+    run_for_hours(2 * RETENTION_HOURS).await;
+    node.scheduler.adjust_unix_time(-YEAR_MS);
+    let result = node.write_own_key(node.create_owner(0).create_xid(0), Completion::Commit).await;
+    result.expect("the watermark is ahead of the corrected clocks");
+}
+
 /// To the node, a long outage is the same step.
 #[tokio::test(start_paused = true)]
 async fn forward_step_of_the_clock_expires_nothing_recent_and_leaves_no_refusal_behind() {

@@ -287,6 +287,18 @@ class CrashRecoveryTest extends ParticipantsFixture {
         KnownBugs.expectFailure("old-jta-log-splits-running-booking", () -> assertEquals(1, nodeCounter));
     }
 
+    /** The node has the commit, but the database's recovery does not ask it. */
+    @ParameterizedTest
+    @EnumSource
+    void knownBugCopyFromTheMiddleOfABookingDoesNotSplitItIfTheNodeCommitsFirst(Manager manager) throws Exception {
+        runStep(restartWithACopyOfTheLog(manager, "book-reversed-during-copy"), "scan");
+        waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
+        String key = ManagerProcess.REVERSED_BOOKING_DURING_COPY.getKey();
+        assertEquals(1, readCounter(Participant.NODE_1, key));
+        long databaseCounter = readCounter(Participant.POSTGRES, key);
+        KnownBugs.expectFailure("old-jta-log-splits-running-booking", () -> assertEquals(1, databaseCounter));
+    }
+
     @Test
     void narayanaKeepsTheRecordOfACommitThatNoDatabaseLists() throws Exception {
         crashInBookings(Manager.NARAYANA);

@@ -43,6 +43,8 @@ final class ManagerProcess {
     static final String FAIL_REPLAY_PROPERTY = "xalog.test.failReplay";
     static final Booking BOOKING_DURING_COPY =
             new Booking(Participant.POSTGRES, Participant.NODE_1, Step.BETWEEN_COMMITS);
+    static final Booking REVERSED_BOOKING_DURING_COPY =
+            new Booking(Participant.NODE_1, Participant.POSTGRES, Step.BETWEEN_COMMITS);
 
     private final List<XalogClient> clients;
     private final PGXADataSource postgres = new PGXADataSource();
@@ -84,6 +86,8 @@ final class ManagerProcess {
                 case "book" -> process.startBookings(Booking.listAll(), null);
                 case "book-once" -> process.finishOneBooking();
                 case "book-during-copy" -> process.startBookings(List.of(BOOKING_DURING_COPY), process::copyLog);
+                case "book-reversed-during-copy" ->
+                        process.startBookings(List.of(REVERSED_BOOKING_DURING_COPY), process::copyLog);
                 case "copy-log" -> process.copyLog();
                 case "scan" -> Manager.valueOf(arguments[0]).runScans();
                 default -> process.resumeBookings();

@@ -19,7 +19,7 @@ These were compared by reasoning; only the last was built.
 | **Two offsets from the uptime** | One is that floor. The other governs expiry, and follows the first after a whole retention period of uptime |
 
 The state is four numbers in a manifest property. Records and checkpoints keep their format, a rebuild keeps the state, and mirrors and backups get it with
-the manifest. It is saved every 10 minutes, or 16 times in a retention period if that is more often, but at most once a second.
+the manifest. It is saved every 10 minutes, or 16 times in a retention period if that is more often, but at most once a second. An upgraded store also saves it whenever its uptime has [grown by an eighth](bugs/young-upgraded-group-leaves-orphans.md).
 
 ## Costs
 

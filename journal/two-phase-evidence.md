@@ -9,7 +9,8 @@ Four implementations weigh the siblings of a branch in doubt: `assessment.rs`, s
 1. An outcome counts only while it is unexpired, and only if its branch had started. So no result depends on the time of a flush.
 2. If a vote may be as old as a store's `retained_age_ms`, only a commit on that store is evidence. A late duplicate may have started an XID again there, and then looks like a first use that is active, prepared or rolled back.
 3. The oldest vote counts, and an unknown age is old, unless a snapshot's store [bounds it by its uptime](bugs/restart-blocks-last-committed-export.md). The youngest sufficed while every vote preceded the commit, but a duplicate vote follows it.
-4. A vote that follows an outcome of its own XID makes every outcome of the transaction doubtful.
+4. A vote that follows an outcome of its own XID makes every outcome of the transaction doubtful. So is a commit that [precedes a vote](bugs/unexpired-outcome-decides-reused-xid.md).
+5. A vote's age is also measured by [the wall clock of the store that lacks the outcome](bugs/stopped-clocks-hide-expired-commit.md).
 
 ## Options
 

@@ -4,7 +4,7 @@ Status: open
 Rank: 4
 Scripts: nodes/repeated-prepare-hides-commit
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** an undocumented answer. No shipped client is known to act on it.
 
@@ -18,7 +18,7 @@ Scripts: nodes/repeated-prepare-hides-commit
 
 **Cause:** deliberate, in `repeat_own_vote` (`crates/xalog-engine/src/xa/rename.rs`): after a restart, the commit may be that of another branch.
 
-**Suggested fix:** document it, and say that `GetBranch` of `new_xid` has the outcome. `journal/ordered-ids.md` also still calls the present order of the two records wrong, and the former one chosen.
+**Proof, for the records of today:** in one run the vote survives the restart and commits. In the other a crash loses it, and another branch takes `new_xid`, votes and commits. A commit replaces its vote in the index, so both end with `RENAMED` from the first incarnation and `COMMITTED` from the second. Answering `COMMITTED`, as 0.3.0 does, reports lost writes as committed in the second run. A fix needs the vote's incarnation in every outcome, which was not built. The manual now describes the answer.
 
 **Test:** [`reproductions/nodes/repeated-prepare-hides-commit`](../../reproductions/nodes/repeated-prepare-hides-commit/run), which is expected to fail.
 

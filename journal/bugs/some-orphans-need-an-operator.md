@@ -6,6 +6,10 @@ Scripts: none
 
 **Found by:** a model that read the manual and the journal of 0.3.0.
 
-Other branches keep their locks until an operator decides: a JTA orphan with more than about 60 siblings (109 in a fleet), or older than half of `--outcome-retention`; one that is undecided at the import of a manager's log; a call that 0.2.0 recorded as heuristic; a dead JVM's branch after 30 days. A two-phase commit waits for its own JVM and disk.
+Other branches keep their locks until an operator decides: a JTA orphan with more than about 60 siblings (109 in a fleet), or older than half of `--outcome-retention` or than the running time of a sibling's store since its upgrade from 0.1.0 or 0.2.0; one that is undecided at the import of a manager's log; a call that 0.2.0 recorded as heuristic; a dead JVM's branch after 30 days. A two-phase commit waits for its own JVM and disk.
 
-[docs/java-two-phase.md](../../docs/java-two-phase.md), [docs/coordinator.md](../../docs/coordinator.md), [docs/upgrade.md](../../docs/upgrade.md), [journal/bugs/narayana-auto-commit-off-blocks-recovery.md](../../journal/bugs/narayana-auto-commit-off-blocks-recovery.md). Inferred by reading. No test.
+[docs/java-two-phase.md](../../docs/java-two-phase.md), [docs/coordinator.md](../../docs/coordinator.md), [docs/upgrade.md](../../docs/upgrade.md), [journal/bugs/narayana-auto-commit-off-blocks-recovery.md](../../journal/bugs/narayana-auto-commit-off-blocks-recovery.md). Inferred by reading.
+
+- **Proof for the old ones:** A sibling without a record is equal in two runs: it never voted, or it committed and its outcome has expired. The log is equal too if it is a copy in the second. An imported log and a heuristic record of 0.2.0 likewise lack the fact that tells a commit from a rollback.
+- **Left to try for many siblings:** A context has at most 4 KiB. Store IDs of 8 bytes in binary would triple the number, but 0.3.0 and `xalog transaction` parse the text. It was not built.
+- **Test:** `OrphanResolverTest.knownBugOrphanWithVeryManySiblingsIsRolledBack` is expected to fail.

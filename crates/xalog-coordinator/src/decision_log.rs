@@ -6,14 +6,15 @@ use std::{
 };
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 use xalog_log::{Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
 use xalog_platform::Environment;
 use xalog_proto::HistoryPoint;
 
 use crate::{
-    CoordinatorId, StoreKey, epochs::EpochHistory, id::TransactionId, pins::PinTable, table::Participants,
+    CoordinatorId, StoreKey, epochs::EpochHistory, id::TransactionId, pins::PinTable,
+    recovery::finished_ids::FinishedIds, table::Participants,
 };
 
 /// Enough for a commit record with four participants.
@@ -79,7 +80,20 @@ pub(crate) enum Record {
     Timelines(StoreKey, Vec<u64>),
 }
 
+/// A record, and what may follow its last field.
+#[derive(Deserialize)]
+struct ExtendedRecord(Record, #[serde(deserialize_with = "decode_suffix")] Option<FinishedIds>);
+
+fn decode_suffix<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Option<FinishedIds>, D::Error> {
+    Ok(FinishedIds::deserialize(deserializer).ok())
+}
+
 impl Record {
+    /// `ids` follows a record without effect, so that release 0.3.0 still opens the log.
+    pub fn encode_finished_ids(ids: &FinishedIds) -> RecordBuffer {
+        RecordBuffer::encode(&(Self::Delivered { ids: Vec::new(), points: Vec::new() }, ids), RECORD_CAPACITY)
+    }
+
     pub fn encode(&self) -> RecordBuffer {
         RecordBuffer::encode(self, RECORD_CAPACITY)
     }
@@ -168,8 +182,19 @@ pub(crate) fn replay_log(
     options: LogOptions,
 ) -> Result<(RecoveringLog, LoggedState), LogError> {
     let mut log = RecoveringLog::open(environment, &get_log_directory(directory), options)?;
-    let mut state = LoggedState::default();
-    log.replay(None, |record| record.decode().map(|record| state.apply_record(record)))?;
+    let (mut state, mut ids_by_epoch) = (LoggedState::default(), BTreeMap::new());
+    log.replay(None, |record| {
+        let ExtendedRecord(record, finished_ids) = record.decode()?;
+        state.apply_record(record);
+        if let Some(ids) = finished_ids {
+            let earlier_ids = ids_by_epoch.remove(&ids.get_epoch());
+            ids_by_epoch.insert(ids.get_epoch(), earlier_ids.into_iter().fold(ids, FinishedIds::merge_ids));
+        }
+        Ok::<_, LogError>(())
+    })?;
+    if let Some((_, epochs)) = &mut state.owner {
+        epochs.set_finished_ids(ids_by_epoch);
+    }
     Ok((log, state))
 }
 

@@ -4,19 +4,23 @@
 //! decisions nor their participants, so it may not presume their aborts or release their outcomes. Any epoch
 //! that it has not recorded may be one of those.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{id::TransactionId, tuning::MAX_RECORDED_EPOCH_COUNT};
+use crate::{id::TransactionId, recovery::finished_ids::FinishedIds, tuning::MAX_RECORDED_EPOCH_COUNT};
+
+/// Each may list thousands of transactions, and each compaction writes it again.
+const MAX_FINISHED_IDS_COUNT: usize = 16;
 
 pub(crate) fn get_epoch_range(epoch: u64) -> Range<TransactionId> {
     TransactionId { epoch, sequence: 0 }..TransactionId { epoch: epoch + 1, sequence: 0 }
 }
 
-/// Sorted. Encoded with postcard in the decision log.
+/// Sorted. Encoded with postcard in the decision log, where the [`FinishedIds`] of the last earlier epochs have
+/// records of their own.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct EpochHistory(Vec<u64>);
+pub(crate) struct EpochHistory(Vec<u64>, #[serde(skip)] BTreeMap<u64, FinishedIds>);
 
 impl EpochHistory {
     pub fn get_first_epoch(&self) -> u64 {
@@ -33,6 +37,18 @@ impl EpochHistory {
             self.0.push(epoch);
             self.0.drain(..self.0.len().saturating_sub(MAX_RECORDED_EPOCH_COUNT));
         }
+    }
+
+    pub fn set_finished_ids(&mut self, ids_by_epoch: BTreeMap<u64, FinishedIds>) {
+        self.1 = ids_by_epoch.into_iter().rev().take(MAX_FINISHED_IDS_COUNT).collect();
+    }
+
+    pub fn find_finished_ids(&self, epoch: u64) -> Option<&FinishedIds> {
+        self.1.get(&epoch)
+    }
+
+    pub fn list_finished_ids(&self) -> impl Iterator<Item = &FinishedIds> {
+        self.1.values()
     }
 
     pub fn contains_epoch(&self, epoch: u64) -> bool {

@@ -7,6 +7,7 @@ use xalog_log::{LogError, SegmentId};
 use crate::{
     StoreKey,
     decision_log::{Point, Record},
+    recovery::finished_ids::FinishedIds,
     shared::Shared,
     table::Phase,
     tuning::DELIVERY_RECORD_INTERVAL,
@@ -64,6 +65,11 @@ fn append_snapshot(shared: &Shared) -> u64 {
         }
     });
     append_record(Record::Delivered { ids: Vec::new(), points: list_points(shared) });
+    for ids in shared.epochs.list_finished_ids().chain([&FinishedIds::from_table(&shared.table)]) {
+        let buffer = Record::encode_finished_ids(ids);
+        byte_count += buffer.get_length() as u64;
+        shared.log.append(&buffer);
+    }
     byte_count
 }
 

@@ -4,6 +4,7 @@
 //! one after another, so a scan never lists a branch that the same worker has already resolved.
 
 pub mod assessment;
+pub(crate) mod finished_ids;
 mod logged_commits;
 pub(crate) mod release;
 pub(crate) mod report;

@@ -138,6 +138,8 @@ pub(crate) async fn release_earlier_epochs(shared: &Shared) {
 pub(crate) async fn run_release_timer(shared: Arc<Shared>, interval: Duration) {
     let mut recent_ends = VecDeque::new();
     let (mut released_sequence, mut skipped_count) = (0, 0);
+    let mut logged_ids = None;
+    shared.log_finished_ids(&mut logged_ids).await;
     loop {
         let end = shared.table.get_next_id();
         tokio::time::sleep(interval).await;
@@ -151,9 +153,9 @@ pub(crate) async fn run_release_timer(shared: Arc<Shared>, interval: Duration) {
             continue;
         }
         (released_sequence, skipped_count) = (end.sequence, 0);
-        for (store, ranges) in
-            list_releasable_ranges(&shared, end, |ranges| omit_short_ranges(ranges, settled_end))
-        {
+        let releases = list_releasable_ranges(&shared, end, |ranges| omit_short_ranges(ranges, settled_end));
+        shared.log_finished_ids(&mut logged_ids).await;
+        for (store, ranges) in releases {
             *store.releasable_ranges.lock() = Some(ranges);
             store.work_signal.notify_one();
         }

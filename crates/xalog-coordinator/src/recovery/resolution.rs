@@ -159,7 +159,7 @@ impl Shared {
     async fn resolve_transaction(&self, id: TransactionId, resolution: Resolution) {
         let (mut backoff, mut is_queued, mut deadline) = (MIN_RESOLUTION_BACKOFF, true, None);
         loop {
-            let result = match &resolution {
+            let mut result = match &resolution {
                 Resolution::Marked(transaction) => transaction.find_decision(self).await,
                 Resolution::Unmarked(stores) => {
                     self.find_unmarked_decision(id, stores, &self.get_expected_vote(id)).await
@@ -169,6 +169,12 @@ impl Shared {
                     return self.resolve_separate_vote(id, vote, resolution).await;
                 }
             };
+            if result == Ok(Decision::Rollback) && !matches!(resolution, Resolution::LoggedCommit(_)) {
+                let releasing_stores = self.list_unlogged_releases(id, &resolution.list_stores()).await;
+                if !releasing_stores.is_empty() {
+                    result = Err(Undecided::Unprovable(releasing_stores));
+                }
+            }
             self.record_resolution(id, &result);
             // Nobody waits for an operator's decision, which a later attempt finds.
             if !matches!(result, Err(Undecided::Unanswered(_))) && std::mem::take(&mut is_queued) {

@@ -1,7 +1,7 @@
 //! What happens outside the assumptions of `docs/guarantees.md`: the only durable record of a commit is rolled back
 //! unnoticed.
 
-use xalog_proto::BranchState::*;
+use xalog_proto::{BranchState::*, CommitRequest, ForgetRequest, Xid};
 
 use crate::{cluster::*, proxy::Flow};
 
@@ -39,15 +39,64 @@ async fn reported_commit_is_not_rolled_back_beside_a_reverted_disk() {
     );
 }
 
-/// Returns whether each store has the row of a transaction that has committed on both.
+/// The copies have a branch in doubt on node 1. Its transaction then commits on both nodes, and is released.
+async fn revert_disk_with_a_vote_together_with_the_log(is_marked: bool) -> (Cluster, Xid) {
+    let mut cluster = Cluster::start(2).await;
+    let owner = cluster.open_with(build_release_options()).await;
+    // Its release follows a record in the log, which the copy thus has.
+    let earlier = prepare_puts(&owner, 0..2, "earlier").await;
+    let earlier_xid = earlier.get_xid();
+    earlier.commit().await.unwrap();
+    cluster.nodes[0].wait_for_release(&earlier_xid).await;
+    let log_copy = cluster.back_up(&cluster.get_coordinator_directory());
+    let (xid, image);
+    if is_marked {
+        let (decided, _) = owner.begin().execute_and_decide(build_puts(0..2, "k")).await.unwrap();
+        cluster.nodes[1].proxy.set_flow(Flow::RequestsHeld);
+        (xid, image) = (decided.get_xid(), cluster.copy_disk(1));
+        cluster.nodes[1].proxy.set_flow(Flow::Open);
+        decided.deliver().await.unwrap();
+    } else {
+        let prepared = prepare_puts(&owner, 0..2, "k").await;
+        (xid, image) = (prepared.get_xid(), cluster.copy_disk(1));
+        prepared.commit().await.unwrap();
+    }
+    cluster.nodes[0].wait_for_release(&xid).await;
+    owner.close().await;
+    log_copy.restore();
+    cluster.nodes[1].move_to_new_endpoint().await;
+    cluster.nodes[1].replace_directory(image).await;
+    (cluster, xid)
+}
+
+/// On one thread, so that no commit is written between the caller's answer and `copy_disk`.
+#[tokio::test]
+async fn release_that_the_log_lacks_does_not_roll_back_the_vote_of_a_reverted_disk() {
+    for is_marked in [false, true] {
+        let (cluster, xid) = revert_disk_with_a_vote_together_with_the_log(is_marked).await;
+        let second = cluster.open_without_waiting(build_options()).await;
+        let report = second.recover(TIMEOUT).await;
+        assert_eq!(cluster.nodes[1].get_state(&xid).await, Some(Prepared), "is_marked={is_marked}");
+        assert!(report.unresolved[0].is_unprovable, "{report:?}");
+
+        let client = cluster.nodes[1].create_client();
+        let (xid, heuristic_reason) = (Some(xid), Some("test".into()));
+        client
+            .commit(CommitRequest { xid: xid.clone(), heuristic_reason, ..Default::default() })
+            .await
+            .unwrap();
+        client.forget(ForgetRequest { xid }).await.unwrap();
+        wait_until(async || second.recover(TIMEOUT).await.is_complete()).await;
+        assert_eq!(cluster.list_presence("k").await, [true; 2]);
+    }
+}
+
+/// Returns whether each store has the row of a transaction that has committed on both after the copies.
 async fn revert_disk_together_with_the_log() -> Vec<bool> {
     let mut cluster = Cluster::start(2).await;
     let owner = cluster.open_with(build_release_options()).await;
-    let prepared = prepare_puts(&owner, 0..2, "k").await;
-    let (log_copy, xid) = (cluster.back_up(&cluster.get_coordinator_directory()), prepared.get_xid());
-    let image = cluster.copy_disk(1);
-    prepared.commit().await.unwrap();
-    cluster.nodes[0].wait_for_release(&xid).await;
+    let (log_copy, image) = (cluster.back_up(&cluster.get_coordinator_directory()), cluster.copy_disk(1));
+    commit_puts(&owner, 0..2, "k").await;
     owner.close().await;
     log_copy.restore();
     cluster.nodes[1].move_to_new_endpoint().await;

@@ -1,0 +1,113 @@
+//! Tells a release that this decision log has allowed from one that it lacks.
+//!
+//! A released sibling proves the rollback of a branch in doubt only if that branch's disk is current, and the log's
+//! history points show that only if the log is current too. So each release follows a record of the transactions that
+//! are finished. A release of any other one proves that the log is an old copy.
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{
+    StoreKey,
+    decision_log::Record,
+    id::TransactionId,
+    inquiry::{Answer, Evidence},
+    shared::Shared,
+    table::{Phase, TransactionTable},
+};
+
+/// The transactions of one epoch that are rolled back, or committed and acknowledged. Encoded with postcard in the
+/// decision log.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FinishedIds {
+    end: TransactionId,
+    /// The exceptions below `end`, sorted.
+    unfinished_sequences: Vec<u64>,
+}
+
+impl FinishedIds {
+    pub fn from_table(table: &TransactionTable) -> Self {
+        let (end, mut unfinished_sequences) = (table.get_next_id(), Vec::new());
+        table.visit_entries(|id, entry| {
+            if id.epoch == end.epoch && id < end && entry.phase != Phase::RollingBack {
+                unfinished_sequences.push(id.sequence);
+            }
+        });
+        unfinished_sequences.sort_unstable();
+        Self { end, unfinished_sequences }
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.end.epoch
+    }
+
+    /// The union. A compaction's record may follow a newer one.
+    pub fn merge_ids(self, other: Self) -> Self {
+        let (mut later, earlier) = if self.end < other.end { (other, self) } else { (self, other) };
+        let epoch = later.get_epoch();
+        later
+            .unfinished_sequences
+            .retain(|&sequence| !earlier.contains_id(TransactionId { epoch, sequence }));
+        later
+    }
+
+    fn contains_id(&self, id: TransactionId) -> bool {
+        id < self.end && self.unfinished_sequences.binary_search(&id.sequence).is_err()
+    }
+}
+
+impl Shared {
+    /// Covers every transaction that has finished before this call. `logged_ids` is the previous record.
+    ///
+    /// A full or stalled log must not make the nodes keep every outcome. A missing record only adds doubt.
+    pub(super) async fn log_finished_ids(&self, logged_ids: &mut Option<FinishedIds>) {
+        let ids = FinishedIds::from_table(&self.table);
+        if logged_ids.as_ref() != Some(&ids) && self.can_log_commits() {
+            let sequence = self.log.append(&Record::encode_finished_ids(logged_ids.insert(ids))).sequence;
+            let _ = timeout(self.options.request_timeout, self.log.wait_until_durable(sequence)).await;
+        }
+    }
+
+    /// Returns those of `stores` that have released `id` without this log's knowledge, unless one has its rollback.
+    pub(super) async fn list_unlogged_releases(
+        &self,
+        id: TransactionId,
+        stores: &[StoreKey],
+    ) -> Vec<StoreKey> {
+        let mut releasing_stores = Vec::new();
+        if self.epochs.find_finished_ids(id.epoch).is_none_or(|ids| ids.contains_id(id)) {
+            return releasing_stores;
+        }
+        let ask_store = |&store: &StoreKey| async move {
+            (store, Answer::from_branch_result(self.get_branch(id, store).await))
+        };
+        let mut answers: FuturesUnordered<_> = stores.iter().map(ask_store).collect();
+        while let Some((store, answer)) = answers.next().await {
+            match answer.map(|answer| answer.evidence) {
+                Some(Evidence::Released) => releasing_stores.push(store),
+                Some(Evidence::RolledBack) => return Vec::new(),
+                _ => {}
+            }
+        }
+        releasing_stores
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_records_have_the_finished_ids_of_both_in_either_order() {
+        let create_id = |sequence| TransactionId { epoch: 1, sequence };
+        let first = FinishedIds { end: create_id(3), unfinished_sequences: vec![0, 1] };
+        let second = FinishedIds { end: create_id(5), unfinished_sequences: vec![1, 2, 4] };
+        for ids in [first.clone().merge_ids(second.clone()), second.merge_ids(first)] {
+            assert_eq!(
+                Vec::from_iter((0..7).filter(|&sequence| ids.contains_id(create_id(sequence)))),
+                [0, 2, 3]
+            );
+        }
+    }
+}

@@ -10,15 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{id::TransactionId, recovery::finished_ids::FinishedIds, tuning::MAX_RECORDED_EPOCH_COUNT};
 
-/// Each may list thousands of transactions, and each compaction writes it again.
-const MAX_FINISHED_IDS_COUNT: usize = 16;
-
 pub(crate) fn get_epoch_range(epoch: u64) -> Range<TransactionId> {
     TransactionId { epoch, sequence: 0 }..TransactionId { epoch: epoch + 1, sequence: 0 }
 }
 
-/// Sorted. Encoded with postcard in the decision log, where the [`FinishedIds`] of the last earlier epochs have
-/// records of their own.
+/// Sorted. Encoded with postcard in the decision log, where the [`FinishedIds`] of the earlier epochs have records
+/// of their own.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct EpochHistory(Vec<u64>, #[serde(skip)] BTreeMap<u64, FinishedIds>);
 
@@ -40,7 +37,7 @@ impl EpochHistory {
     }
 
     pub fn set_finished_ids(&mut self, ids_by_epoch: BTreeMap<u64, FinishedIds>) {
-        self.1 = ids_by_epoch.into_iter().rev().take(MAX_FINISHED_IDS_COUNT).collect();
+        self.1 = ids_by_epoch.into_iter().filter(|(epoch, _)| self.contains_epoch(*epoch)).collect();
     }
 
     pub fn find_finished_ids(&self, epoch: u64) -> Option<&FinishedIds> {

@@ -1,11 +1,14 @@
 # A fleet restore can presume a rollback that contradicts a manager's log
 
-Status: open
-Rank: 2
+Status: fixed
 Scripts: none
 
 - **Found by:** a model that read the manual and the journal of 0.3.0.
-- **Symptom:** A fleet restore rolls back a transaction that has no commit in the cut, although its manager may have logged one, or committed it in another database. `--commit` can commit one that had not voted everywhere. See [the earlier attempts](k20-unproven-decisions.md).
-- **Proof that no restore can decide it correctly:** In one run every branch votes, the cut is taken, and the manager commits. In another the manager has a further branch that refuses. The backup is equal, because a foreign vote names no participants. The stores stay atomic in both.
-- **Untried:** A fix exists: refusing every unproven rollback is safe, and the test accepts it. It could be a flag. It was not built for its cost: each restore of a loaded fleet would need hundreds of flags, from a log that the same disaster may have taken.
-- **Test:** `a_fleet_restore_rolls_back_no_transaction_that_its_manager_has_committed` in `end_to_end/fleet/cut.rs`, expected to fail.
+- **Symptom:** A fleet restore rolled back a transaction that had no commit in the cut, and exited with 0, although its manager had logged a commit before the backup, or committed it in another database. See [the earlier attempts](k20-unproven-decisions.md).
+- **Cause:** "Every branch has voted, and the manager has logged a commit" and "it has logged none" leave the same stores. `restore` assumed the second.
+- **Fix:** `restore` exits with 4 before it copies anything, and lists those transactions, until each has `--commit` or `--rollback`, or the operator passes `--presume-abort`. It asks only about a transaction with a vote from before the backup began, or before the round that precedes the plan's. A later vote has a later commit, which `--accept-data-loss` discards like any other. `backup` first waits up to 1 s for the decisions of the branches in doubt, so a loaded, healthy fleet needs no flag.
+- **Option that lost:** Asking about every presumed rollback, which would be hundreds for each restore of a loaded fleet.
+- **Cost:** A restore script needs a flag if a branch was stuck, or was in doubt in a backup of 0.3.0, which does not record the votes' order. A backup beside a stuck branch takes 1 s longer.
+- **Related:** [A wrong `--commit`](restore-commits-without-later-vote.md) is still accepted.
+- **Changed tests:** Those that restore a stuck branch, or a fleet under faults, pass `--presume-abort`, and expect the same rows.
+- **Test:** `a_fleet_restore_rolls_back_no_transaction_that_its_manager_has_committed` in `end_to_end/fleet/cut.rs`, `a_branch_in_doubt_since_before_the_base_follows_its_evidence_or_needs_a_flag` in `replication/archive/restore.rs`, and `votes_are_recent_only_if_all_follow_the_previous_round`.

@@ -37,6 +37,8 @@ pub struct PlannedTransaction {
     /// Without a branch qualifier.
     pub xid: Xid,
     pub assessment: Assessment,
+    /// Each of `branches` has voted after the previous round's time.
+    pub has_only_recent_votes: bool,
     /// Those that are in doubt at the cut.
     pub branches: Vec<(StoreId, Xid)>,
 }

@@ -435,6 +435,10 @@ impl<S: EventSource> Planner<'_, S> {
         stores: &[StoreState<'_>],
     ) -> Result<Vec<PlannedTransaction>> {
         let mut transactions = list_transactions(stores);
+        // A vote follows the horizon of its evidence round, and so that round's time.
+        let recent_vote_flags = Vec::from_iter(
+            transactions.iter().map(|transaction| transaction.evidence_round_number + 1 == self.round.number),
+        );
         for transaction in
             transactions.iter_mut().filter(|transaction| self.examined_xids.contains(&transaction.xid))
         {
@@ -446,7 +450,13 @@ impl<S: EventSource> Planner<'_, S> {
         }
         let assess = |(index, transaction): (usize, Transaction)| {
             let assessment = weigh_store_evidence(stores, &evidence, index, &transaction);
-            PlannedTransaction { xid: transaction.xid, assessment, branches: transaction.branches }
+            let has_only_recent_votes = recent_vote_flags[index];
+            PlannedTransaction {
+                xid: transaction.xid,
+                assessment,
+                has_only_recent_votes,
+                branches: transaction.branches,
+            }
         };
         Ok(transactions.into_iter().enumerate().map(assess).collect())
     }

@@ -112,14 +112,18 @@ impl Fleet {
         fleet
     }
 
-    async fn describe_decision(&self) -> String {
+    async fn plan_transaction(&self) -> PlannedTransaction {
         let archive = Archive::from_objects(Arc::new(InMemory::new()), None);
         for round in &self.rounds {
             archive.create_round(round).await.unwrap();
         }
         let round = self.rounds.last().unwrap();
         let planner = Planner { archive: &archive, source: self, round, examined_xids: &[] };
-        let assessment = planner.build_plan().await.unwrap().transactions.remove(0).assessment;
+        planner.build_plan().await.unwrap().transactions.remove(0)
+    }
+
+    async fn describe_decision(&self) -> String {
+        let assessment = self.plan_transaction().await.assessment;
         let suffix = if assessment.is_proven { "" } else { "?" };
         assessment.decision.map_or("unknown".into(), |decision| format!("{decision}{suffix}"))
     }
@@ -166,4 +170,13 @@ async fn a_plan_decides_each_shared_case() {
         case_count += 1;
     }
     assert!(case_count > 25 && failures.is_empty(), "{failures:#?}");
+}
+
+#[tokio::test]
+async fn votes_are_recent_only_if_all_follow_the_previous_round() {
+    let mut fleet = Fleet::run_events("a:vote", false);
+    assert!(fleet.plan_transaction().await.has_only_recent_votes);
+    fleet.append_record("b", Action::Prepare(Vec::new()));
+    fleet.write_round();
+    assert!(!fleet.plan_transaction().await.has_only_recent_votes);
 }

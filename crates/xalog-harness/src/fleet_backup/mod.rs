@@ -149,7 +149,7 @@ impl BackupBench {
         })?;
         let directory = self.options.log_directory.join("restored");
         let mut command = self.build_command("restore");
-        command.args(["--accept-data-loss", "--data-directory"]).arg(&directory);
+        command.args(["--accept-data-loss", "--presume-abort", "--data-directory"]).arg(&directory);
         let RestoreReport { stores } = serde_json::from_str(&run_command(&mut command)?)?;
         let restored_cluster = LocalCluster::start(&ClusterOptions {
             data_directories: stores.into_iter().map(|store| store.data_directory).collect(),

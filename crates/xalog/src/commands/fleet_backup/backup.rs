@@ -18,6 +18,7 @@ use super::{
     ages::{FleetAges, query_vote_ages},
     check_restored_cuts, describe_store,
     directory::{FleetDirectory, FleetManifest, StoreEntry},
+    earlier_votes::wait_for_earlier_votes,
     in_doubt::assess_in_doubt_transactions,
     later_commits::{LeaderClient, LiveStores},
 };
@@ -161,6 +162,8 @@ pub async fn back_up_fleet(
         store_ids.iter().map(|store_id| directory.get_store_path(cut_number, store_id)).collect();
 
     let (environment, transport) = (Environment::from_os(), GrpcTransport(fleet.build_client_options()?));
+    let waits = stores.iter().map(|store| wait_for_earlier_votes(&store.leader_address, &transport.0));
+    let earlier_xids = run_on_stores(&stores, waits).await?;
     let mut backups = Vec::new();
     for (store, path) in stores.iter().zip(&paths) {
         backups.push(StoreBackup::new(
@@ -228,7 +231,8 @@ pub async fn back_up_fleet(
     });
     let stores: Vec<_> = entries.collect();
     let in_doubt_transactions =
-        assess_in_doubt_transactions(&stores, &paths, &ages, time_until_cut, &live_stores).await?;
+        assess_in_doubt_transactions(&stores, &paths, &earlier_xids, &ages, time_until_cut, &live_stores)
+            .await?;
     let manifest = FleetManifest { cut_number, cut_time, stores, in_doubt_transactions, archive: None };
     directory.publish_cut(&manifest)?;
     let copied_bytes = progress.iter().map(TransferProgress::get_completed_bytes).sum();

@@ -104,8 +104,20 @@ impl FleetManifest {
         branches.filter(|(_, branch)| branch.store_id == store.store_id)
     }
 
+    pub fn warn_of_unproven_rollbacks(&self) {
+        let transactions = self.in_doubt_transactions.iter();
+        let count = transactions.filter(|transaction| transaction.may_discard_earlier_commit()).count();
+        if count > 0 {
+            eprintln!(
+                "warning: {count} transactions may have a commit that only their manager knows, so a restore will ask \
+                 for their decisions or --presume-abort"
+            );
+        }
+    }
+
     /// Returns their number.
     pub fn warn_of_undecided_transactions(&self) -> usize {
+        self.warn_of_unproven_rollbacks();
         let transactions = self.in_doubt_transactions.iter();
         let undecided: Vec<_> =
             transactions.filter(|transaction| transaction.assessment.decision.is_none()).collect();
@@ -134,7 +146,18 @@ pub struct InDoubtTransaction {
     pub xid: String,
     #[serde(flatten)]
     pub assessment: Assessment,
+    /// Its branches in doubt voted after the backup began, or after the round before the plan's. Any commit is then
+    /// among the later ones, whose loss every restore accepts. Release 0.3.0 does not record this.
+    #[serde(default)]
+    pub has_only_recent_votes: bool,
     pub branches: Vec<BranchEntry>,
+}
+
+impl InDoubtTransaction {
+    /// Whether its rollback is only presumed, and may discard a commit that its manager had reported in time for the cut.
+    pub fn may_discard_earlier_commit(&self) -> bool {
+        self.assessment.is_presumed_abort && !self.has_only_recent_votes
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,12 @@
 //!
 //! The backup does this once, so that each store can later be restored by itself, on its own machine.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -47,10 +52,12 @@ fn collect_responses(
     Ok(responses)
 }
 
-/// `paths` has the backup directory of each of `stores`. `ages` were read within `time_until_cut` before the cut.
+/// For each of `stores`, `paths` has the backup directory, and `earlier_xids` the branches that may have been in doubt
+/// since the command began. `ages` were read within `time_until_cut` before the cut.
 pub async fn assess_in_doubt_transactions(
     stores: &[StoreEntry],
     paths: &[PathBuf],
+    earlier_xids: &[BTreeSet<String>],
     ages: &FleetAges,
     time_until_cut: Duration,
     live_stores: &LiveStores,
@@ -70,7 +77,7 @@ pub async fn assess_in_doubt_transactions(
         collect_responses(store, &xids, expiry_timestamps.get(store_index).copied().flatten())
     };
     let responses = read_stores(paths, read_responses).await?;
-    let assess = async |(index, (xid, branches)): (usize, (Xid, _))| {
+    let assess = async |(index, (xid, branches)): (usize, (Xid, Vec<BranchEntry>))| {
         let add_ages = |(store_index, responses): (usize, &Vec<Arc<GetTransactionResponse>>)| {
             ages.add_to_response(
                 store_index,
@@ -83,7 +90,9 @@ pub async fn assess_in_doubt_transactions(
         if assessment.decision.is_none() {
             assessment = live_stores.prove_commit(&xid, stores, responses).await.unwrap_or(assessment);
         }
-        InDoubtTransaction { xid: xid.to_string(), assessment, branches }
+        let has_only_recent_votes =
+            branches.iter().all(|branch| earlier_xids.iter().all(|xids| !xids.contains(&branch.xid)));
+        InDoubtTransaction { xid: xid.to_string(), assessment, has_only_recent_votes, branches }
     };
     let transactions = stream::iter(transactions.into_values().enumerate());
     Ok(transactions.map(assess).buffered(CONCURRENT_QUERY_COUNT).collect().await)

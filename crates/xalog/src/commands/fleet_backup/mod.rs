@@ -4,6 +4,7 @@ mod ages;
 mod backup;
 mod cut_check;
 mod directory;
+mod earlier_votes;
 mod in_doubt;
 mod later_commits;
 mod plan;

@@ -13,8 +13,8 @@ use bytesize::ByteSize;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use xalog_archive::{
-    Archive, ArchiveError, ArchivedStore, CutFindings, PointSearchMiss, RestorePlan, RestorePoint, Round,
-    is_vote_missing,
+    Archive, ArchiveError, ArchivedStore, CutFindings, PlannedTransaction, PointSearchMiss, RestorePlan,
+    RestorePoint, Round, is_vote_missing,
 };
 use xalog_backup::{RestoreProgress, StoreCut, restore_cut};
 use xalog_engine::{Environment, StoreId};
@@ -171,6 +171,7 @@ fn build_manifest(
     let transactions = transactions.into_iter().map(|transaction| InDoubtTransaction {
         xid: transaction.xid.to_string(),
         assessment: transaction.assessment,
+        has_only_recent_votes: transaction.has_only_recent_votes,
         branches: Vec::from_iter(
             transaction
                 .branches
@@ -243,6 +244,7 @@ fn print_plan(manifest: &FleetManifest, sources: &BTreeMap<String, ArchivedStore
         };
         eprintln!("warning: {}", escape_bytes(warning.as_bytes()));
     }
+    manifest.warn_of_unproven_rollbacks();
     Ok(())
 }
 
@@ -296,11 +298,19 @@ async fn write_plan(
         .with_style(ProgressStyle::with_template("{spinner} {bytes} {bytes_per_sec}")?);
     let planning = async {
         let round = archive.read_round(point.round.number).await?;
-        anyhow::Ok((
-            check_round(&archive, &round, &waive_store).await?,
-            archive.plan_restore(&round, &[], &staging_directory, &|byte_count| bar.inc(byte_count)).await?,
-            round,
-        ))
+        let findings = check_round(&archive, &round, &waive_store).await?;
+        let report_progress = |byte_count| bar.inc(byte_count);
+        let mut plan = archive.plan_restore(&round, &[], &staging_directory, &report_progress).await?;
+        // With an earlier read-only vote of that participant, the manager may have logged a commit.
+        let lacks_vote = |planned: &&PlannedTransaction| {
+            !planned.has_only_recent_votes && is_vote_missing(&planned.assessment)
+        };
+        let xids =
+            Vec::from_iter(plan.transactions.iter().filter(lacks_vote).map(|planned| planned.xid.clone()));
+        if !xids.is_empty() {
+            plan = archive.plan_restore(&round, &xids, &staging_directory, &report_progress).await?;
+        }
+        anyhow::Ok((findings, plan, round))
     };
     let result = planning.await;
     bar.finish_and_clear();

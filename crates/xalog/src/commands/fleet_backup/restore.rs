@@ -35,6 +35,9 @@ pub struct FleetRestoreArguments {
     /// Roll back this transaction, likewise
     #[arg(long, value_name = "XID", allow_hyphen_values = true, value_parser = parse_transaction_xid)]
     rollback: Vec<Xid>,
+    /// Roll back every other transaction that has no commit in the cut, although its manager may have logged one before
+    #[arg(long)]
+    presume_abort: bool,
 }
 
 pub struct RestoreOptions<'a> {
@@ -47,7 +50,7 @@ pub struct RestoreOptions<'a> {
 
 impl FleetRestoreArguments {
     pub fn has_flags(&self) -> bool {
-        self.store_id.is_some() || !self.commit.is_empty() || !self.rollback.is_empty()
+        self.store_id.is_some() || !self.commit.is_empty() || !self.rollback.is_empty() || self.presume_abort
     }
 
     /// Fails unless every transaction then has a decision.
@@ -72,6 +75,19 @@ impl FleetRestoreArguments {
         check_transactions(
             transactions,
             |transaction| transaction.assessment.decision.is_none(),
+            ExitStatus::Refused,
+            title,
+        )?;
+        if self.presume_abort {
+            return Ok(());
+        }
+        let title = "nothing was restored, because these transactions had been in doubt for a while, and their managers \
+                     may have logged a commit that no store had received. Pass --commit XID for each that its manager \
+                     had committed before the cut; for a later commit, the cut may lack a branch. For the others, pass \
+                     --rollback XID, or --presume-abort for all";
+        check_transactions(
+            transactions,
+            |transaction| transaction.may_discard_earlier_commit(),
             ExitStatus::Refused,
             title,
         )

@@ -120,8 +120,12 @@ async fn restore_decides_each_branch_from_its_siblings_and_each_store_by_itself(
     let [first_id, second_id] = [0, 1].map(|node_index| fleet.get_store_id(node_index));
     let (source, moved_source) = (fleet.get_path("backup/cut-1").join(&second_id), fleet.get_path("moved"));
     fs::rename(&source, &moved_source).unwrap();
-    fleet.restore_backup(&format!("restored/{first_id}"), &["--store-id", &first_id]).assert_success();
-    fleet.restore_backup("restored", &[]).assert_failure(4, &format!("cannot restore store {second_id}"));
+    fleet
+        .restore_backup(&format!("restored/{first_id}"), &["--store-id", &first_id, "--presume-abort"])
+        .assert_success();
+    fleet
+        .restore_backup("restored", &["--presume-abort"])
+        .assert_failure(4, &format!("cannot restore store {second_id}"));
     // A backup of the same store from another time is no substitute.
     run_xalog(&[
         "backup",
@@ -131,10 +135,10 @@ async fn restore_decides_each_branch_from_its_siblings_and_each_store_by_itself(
         source.to_str().unwrap(),
     ])
     .assert_success();
-    fleet.restore_backup("restored", &[]).assert_failure(8, "but the fleet's cut is at");
+    fleet.restore_backup("restored", &["--presume-abort"]).assert_failure(8, "but the fleet's cut is at");
     fs::remove_dir_all(&source).unwrap();
     fs::rename(&moved_source, &source).unwrap();
-    fleet.restore_backup("restored", &[]).assert_success();
+    fleet.restore_backup("restored", &["--presume-abort"]).assert_success();
 
     fleet.serve_restored_stores().await;
     for (name, expected_count) in
@@ -143,7 +147,7 @@ async fn restore_decides_each_branch_from_its_siblings_and_each_store_by_itself(
         assert_eq!(fleet.find_key(name).await.len(), expected_count, "{name}");
     }
     fleet.cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
-    fleet.restore_backup("restored", &[]).assert_failure(4, "holds a node's store");
+    fleet.restore_backup("restored", &["--presume-abort"]).assert_failure(4, "holds a node's store");
 }
 
 #[tokio::test]
@@ -255,14 +259,16 @@ async fn an_unfinished_restore_cannot_serve_and_resumes() {
     let manifest_path = fleet.get_path("backup/fleet.json");
     let manifest = fleet.read_manifest_without_checksum();
     fs::write(&manifest_path, manifest.replace("1:booking:branch-0", "1:booking:other")).unwrap();
-    fleet.restore_backup("restored", &[]).assert_failure(8, "no decision for branch 1:booking:branch-0");
+    fleet
+        .restore_backup("restored", &["--presume-abort"])
+        .assert_failure(8, "no decision for branch 1:booking:branch-0");
     let destination = fleet.get_path("restored").join(fleet.get_store_id(0));
     run_xalog(&["accept-data-loss", "--data-directory", destination.to_str().unwrap()])
         .assert_failure(4, "unfinished fleet restore");
     run_xalog(&["serve", "--listen=127.0.0.1:0", "--data-directory", destination.to_str().unwrap()])
         .assert_failure(4, "unfinished fleet restore");
     fs::write(&manifest_path, manifest).unwrap();
-    fleet.restore_backup("restored", &[]).assert_success();
+    fleet.restore_backup("restored", &["--presume-abort"]).assert_success();
     fleet.serve_restored_stores().await;
     let request = GetBranchRequest { xid: Some(create_branch_xid("booking", 0)) };
     assert_eq!(
@@ -357,7 +363,7 @@ async fn a_coordinator_whose_log_is_newer_than_the_cut_splits_no_transaction() {
     coordinator.close().await;
     drop(coordinator);
 
-    fleet.restore_backup("restored", &[]).assert_success();
+    fleet.restore_backup("restored", &["--presume-abort"]).assert_success();
     fleet.serve_restored_stores().await;
     let store_ids = [0, 1].map(|node_index| fleet.get_store_id(node_index)).join(",");
     let result =

@@ -142,7 +142,7 @@ async fn status_and_resolve_fail_unless_all_stores_are_restored_from_one_cut_wit
         fleet.prepare_branch("in-doubt", node_index).await;
     }
     fleet.back_up().assert_success();
-    fleet.restore_backup("restored", &[]).assert_success();
+    fleet.restore_backup("restored", &["--presume-abort"]).assert_success();
     fleet.restore_backup("committed", &["--commit=1:in-doubt:"]).assert_success();
     let serve_store = async |fleet: &mut Fleet, node_index: usize, name: &str| {
         fleet.cluster.nodes[node_index].data_directory = fleet.get_path(name).join(&store_ids[node_index]);
@@ -309,9 +309,22 @@ async fn restoring_one_store_splits_no_transaction() {
     assert_ne!(find_booking_after_restore_of_one_store().await.len(), 1, "the booking is split");
 }
 
-/// `journal/bugs/restore-presumes-unproven-rollback.md` describes this open bug.
+/// `journal/bugs/restore-commits-without-later-vote.md` describes this open bug.
 #[tokio::test]
-#[should_panic(expected = "the restore has contradicted the manager")]
+#[should_panic(expected = "the booking is split")]
+async fn a_fleet_restore_commits_no_transaction_that_lacks_a_vote() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    let branch = fleet.prepare_branch("booking", 0).await;
+    fleet.back_up().assert_success();
+    fleet.prepare_branch("booking", 1).await.commit().await.unwrap();
+    branch.commit().await.unwrap();
+    if fleet.restore_backup("restored", &["--commit", "1:booking:"]).exit_code == Some(0) {
+        fleet.serve_restored_stores().await;
+        assert_ne!(fleet.find_key("booking").await.len(), 1, "the booking is split");
+    }
+}
+
+#[tokio::test]
 async fn a_fleet_restore_rolls_back_no_transaction_that_its_manager_has_committed() {
     let mut fleet = Fleet::start(2, &[]).await;
     let branches = [fleet.prepare_branch("booking", 0).await, fleet.prepare_branch("booking", 1).await];
@@ -319,12 +332,13 @@ async fn a_fleet_restore_rolls_back_no_transaction_that_its_manager_has_committe
     for branch in branches {
         branch.commit().await.unwrap();
     }
-    let result = fleet.restore_backup("restored", &[]);
-    if result.exit_code != Some(4) {
-        result.assert_success();
-        fleet.serve_restored_stores().await;
-        assert_eq!(fleet.find_key("booking").await, [0, 1], "the restore has contradicted the manager");
-    }
+    fleet.restore_backup("restored", &[]).assert_failure(4, "1:booking:");
+    assert!(!fleet.get_path("restored").exists());
+    fleet.restore_backup("presumed", &["--presume-abort"]).assert_success();
+    fleet.restore_backup("rolled-back", &["--rollback", "1:booking:"]).assert_success();
+    fleet.restore_backup("restored", &["--commit", "1:booking:"]).assert_success();
+    fleet.serve_restored_stores().await;
+    assert_eq!(fleet.find_key("booking").await, [0, 1]);
 }
 
 #[tokio::test]

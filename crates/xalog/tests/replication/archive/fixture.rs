@@ -132,7 +132,8 @@ impl TestArchive {
         let (mut node, store_id) = (TestNode::start(), store_id.to_string());
         node.process.kill().unwrap();
         fs::remove_dir_all(&node.process.data_directory).unwrap();
-        let arguments = [&["--store-id", &store_id, "--accept-data-loss"], arguments].concat();
+        let arguments =
+            [&["--store-id", &store_id, "--accept-data-loss", "--presume-abort"], arguments].concat();
         self.run_restore(&node.process.data_directory, &arguments).assert_success();
         node.process.start().unwrap();
         node

@@ -46,7 +46,7 @@ async fn a_branch_in_doubt_since_before_the_base_follows_its_evidence_or_needs_a
     let result = archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms);
     let warnings = Vec::from_iter(result.stderr.lines());
     assert!(
-        matches!(warnings[..], [first, second] if first.contains("1:heuristic:") && second.contains("1:released-before:")),
+        matches!(warnings[..], [first, second, third] if first.contains("1:heuristic:") && second.contains("1:released-before:") && third.contains("--presume-abort")),
         "{result:?}"
     );
     result.assert_success();
@@ -55,8 +55,11 @@ async fn a_branch_in_doubt_since_before_the_base_follows_its_evidence_or_needs_a
     archive
         .run_restore(&data_directory, &["--rehearsal", "--rollback=1:after-base:"])
         .assert_failure(2, "has committed");
+    let flags = ["--commit=1:released-before:", "--commit=1:heuristic:"];
+    archive
+        .run_restore(&data_directory, &["--rehearsal", flags[0], flags[1]])
+        .assert_failure(4, "1:undecided: (");
     for node in &nodes {
-        let flags = ["--commit=1:released-before:", "--commit=1:heuristic:"];
         let restored_node = archive.start_restored_node(node.process.read_store_id().unwrap(), &flags);
         let mut rows = read_rows(&restored_node.create_client()).await;
         assert_eq!(rows.remove(&b"count"[..]).unwrap(), 5_i64.to_be_bytes());
@@ -206,6 +209,13 @@ async fn a_commit_flag_is_refused_only_if_the_whole_log_lacks_a_participants_vot
     archive.run_restore(&data_directory, &["--rehearsal", &flags[1]]).assert_failure(2, "has not voted");
     let node = archive.start_restored_node(nodes[1].process.read_store_id().unwrap(), &[&flags[0]]);
     assert!(read_rows(&node.create_client()).await.keys().eq([b"read"]));
+
+    // Once the votes precede the previous round, the plan itself finds that the reader has voted.
+    archive.wait_for_restore_point().await;
+    archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    let result = archive.run_restore(&data_directory, &["--rehearsal"]);
+    assert!(!result.stderr.contains(":unvoted:"), "{result:?}");
+    result.assert_failure(4, ":read: (");
 }
 
 #[tokio::test]
@@ -222,7 +232,7 @@ async fn a_restore_that_is_killed_at_any_time_resumes_and_never_serves_early() {
     drop((archiver, client));
     node.process.kill().unwrap();
     fs::remove_dir_all(&node.process.data_directory).unwrap();
-    let arguments = ["--store-id", &store_id, "--accept-data-loss"];
+    let arguments = ["--store-id", &store_id, "--accept-data-loss", "--presume-abort"];
     for attempt_number in 0.. {
         let mut command = archive.build_restore_command(&node.process.data_directory, &arguments);
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

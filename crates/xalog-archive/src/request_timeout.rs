@@ -124,10 +124,39 @@ impl HttpConnector for TimeoutConnector {
 #[cfg(test)]
 mod tests {
     use futures::future::{join_all, pending};
-    use tokio::time::Instant;
+    use tokio::{
+        io::{copy, sink},
+        net::TcpListener,
+        time::Instant,
+    };
 
     use super::*;
-    use crate::base::PART_SIZE;
+    use crate::{base::PART_SIZE, storage::encode_object};
+
+    #[tokio::test]
+    async fn a_cancelled_upload_stops_sending() {
+        // Exceeds the socket buffers.
+        const BYTE_COUNT: usize = 128 << 20;
+        #[expect(deprecated, reason = "it only lacks post-quantum key exchange")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TimeoutConnector.connect(&ClientOptions::new().with_allow_http(true)).unwrap();
+        let mut request =
+            HttpRequest::new(encode_object(&"object".into(), 1, vec![0; BYTE_COUNT].into()).into());
+        *request.method_mut() = "PUT".parse().unwrap();
+        *request.uri_mut() = format!("http://{}/object", listener.local_addr().unwrap()).parse().unwrap();
+        let accept_upload = async {
+            let (socket, _) = listener.accept().await.unwrap();
+            socket.peek(&mut [0]).await.unwrap();
+            socket
+        };
+        let mut socket = tokio::select! {
+            result = client.execute(request) => panic!("the upload has ended: {result:?}"),
+            socket = accept_upload => socket,
+        };
+        let received_byte_count = copy(&mut socket, &mut sink()).await.unwrap();
+        assert!(received_byte_count < BYTE_COUNT as u64, "{received_byte_count}");
+    }
 
     /// Returns how many of 16 parts succeed, which share a link of `bit_rate`.
     async fn count_uploaded_parts(uplink: &Uplink, bit_rate: u64) -> usize {

@@ -30,6 +30,8 @@ use crate::{
 };
 
 const MAGIC: &[u8] = b"XALOGARC";
+/// `hyper` queues up to 16 slices of a body, and sends those even after a timeout, which would starve the next attempt.
+const UPLOAD_SLICE_SIZE: usize = 16 << 10;
 const HEADER_SIZE: usize = MAGIC.len() + 8 + 4;
 const VERSION: u32 = 1;
 /// Callers report a longer outage, and the archiver then starts its round again.
@@ -57,7 +59,8 @@ fn compute_checksum(path: &Path, version: u32, body: &[u8]) -> u64 {
 
 pub(crate) fn encode_object(path: &Path, version: u32, body: Bytes) -> PutPayload {
     let header = [MAGIC, &compute_checksum(path, version, &body).to_le_bytes(), &version.to_le_bytes()];
-    PutPayload::from_iter([header.concat().into(), body])
+    let slices = body.chunks(UPLOAD_SLICE_SIZE).map(|slice| body.slice_ref(slice));
+    [header.concat().into()].into_iter().chain(slices).collect()
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {

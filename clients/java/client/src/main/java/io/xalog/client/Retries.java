@@ -46,6 +46,14 @@ public final class Retries {
         STATE_CHECKS.remove(check);
     }
 
+    /**
+     * For executors. Returns task in a form whose transactions count as those of the calling thread's retried work, on
+     * whichever thread it runs. A retry waits until the result has run, and is omitted if that takes too long.
+     */
+    public static Runnable observeTask(Runnable task) {
+        return TransactionAttempt.observeTask(task);
+    }
+
     /** See {@link #callTransaction}. */
     public static <E extends Throwable> void runTransaction(Duration timeout, VoidWork<E> work) throws E {
         callTransaction(timeout, () -> {
@@ -83,10 +91,13 @@ public final class Retries {
             try {
                 return callWithPermit(limit, attempt, work);
             } catch (Exception exception) {
-                XalogException failure = attempt.findRetryableFailure(exception);
+                // A task may still commit, or roll back the transaction that it has begun.
+                XalogException failure = attempt.waitForTasks() ? attempt.findRetryableFailure(exception) : null;
                 if (failure == null || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)) {
                     throw exception;
                 }
+            } finally {
+                attempt.endObservation();
             }
             backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
         }

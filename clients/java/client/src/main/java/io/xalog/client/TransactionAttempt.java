@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * One run of the work that {@link Retries} repeats. It observes the branches and the managers' transactions that the
  * thread uses, because an exception says neither why a transaction failed nor, reliably, that it did not commit. It
- * also observes those of the threads that the work creates.
+ * also observes those of the threads that the work creates, and of its observed tasks.
  */
 final class TransactionAttempt {
     private static final ThreadLocal<TransactionAttempt> CURRENT = new ThreadLocal<>();
@@ -35,6 +36,8 @@ final class TransactionAttempt {
     private final Set<Branch> otherThreadBranches = ConcurrentHashMap.newKeySet();
     /** The latest report of each transaction, by its ID. */
     private final Map<Object, ManagedTransaction> transactions = new ConcurrentHashMap<>();
+    /** Each opens when its task has ended. */
+    private final Set<CountDownLatch> runningTasks = ConcurrentHashMap.newKeySet();
     private volatile boolean isFinished;
     /** See {@link Retries#addStateCheck}. */
     private volatile boolean hasEarlierState;
@@ -69,10 +72,58 @@ final class TransactionAttempt {
         try {
             return work.call();
         } finally {
-            isFinished = true;
             CURRENT.set(outer);
             OBSERVERS.set(outerObservers);
         }
+    }
+
+    /** See {@link Retries#observeTask}. */
+    static Runnable observeTask(Runnable task) {
+        List<TransactionAttempt> observers = listObservers();
+        if (observers.isEmpty()) {
+            return task;
+        }
+        CountDownLatch taskEnd = new CountDownLatch(1);
+        observers.forEach(observer -> observer.runningTasks.add(taskEnd));
+        return () -> {
+            List<TransactionAttempt> outerObservers = listObservers();
+            OBSERVERS.set(observers);
+            try {
+                task.run();
+            } finally {
+                OBSERVERS.set(outerObservers);
+                observers.forEach(observer -> observer.runningTasks.remove(taskEnd));
+                taskEnd.countDown();
+            }
+        };
+    }
+
+    /** Returns whether all observed tasks have ended. It waits for them only if a retry may follow. */
+    boolean waitForTasks() {
+        try {
+            while (!runningTasks.isEmpty()) {
+                if (!hasRetryableFailure() || listOutcomes().contains(Outcome.POSSIBLY_COMMITTED)) {
+                    return false;
+                }
+                CountDownLatch taskEnd = runningTasks.stream().findAny().orElse(null);
+                if (taskEnd != null && !taskEnd.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    private synchronized boolean hasRetryableFailure() {
+        return failure != null && failure.isRetryable() && !mayInvalidateEarlierState();
+    }
+
+    /** Must follow {@link #callWork} and any {@link #waitForTasks}. */
+    void endObservation() {
+        isFinished = true;
     }
 
     /** A pool's thread outlives the attempt that created it, and then belongs to it no more. */
@@ -177,7 +228,7 @@ final class TransactionAttempt {
 
     /** Returns null unless a request failed, a retry cannot fail the same way, and everything has rolled back. */
     synchronized XalogException findRetryableFailure(Exception workFailure) {
-        boolean canRetry = failure != null && failure.isRetryable() && !mayInvalidateEarlierState()
+        boolean canRetry = hasRetryableFailure()
                 && listOutcomes().stream().allMatch(Outcome.ROLLED_BACK::equals)
                 && transactions.values().stream().noneMatch(transaction -> transaction.hasMixedOutcome(workFailure));
         return canRetry ? failure : null;

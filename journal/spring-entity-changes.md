@@ -24,7 +24,7 @@ One application ran on Spring Boot 3.5.16 with open-in-view and PostgreSQL: unde
 
 ## The decision
 
-A transaction that has written to a store commits only if **it has itself saved** each change to an entity that the thread holds outside its `EntityManager`. Hibernate's events are the only proof (`HibernateEvents`, `EntityActivity`): an update of that property in that row, or a merge of that instance and then a flush. The commit then becomes the baseline. The check does not require equal values, because a method may change its copy again.
+A transaction that has written to a store commits only if **it has itself saved** each change to an entity that the thread holds outside its `EntityManager`. Hibernate's events are the only proof (`HibernateEvents`, `EntityActivity`): a merge of that instance into a writable copy and then a flush, or, for a change that precedes the transaction, an update of that property in that row. The commit then becomes the baseline. The check does not require equal values, because a method may change its copy again.
 
 | Entity | Baseline |
 |---|---|
@@ -40,8 +40,16 @@ In the other direction, a failed inner transaction's change must not be flushed 
 
 `@RetryTransaction` [makes one attempt](bugs/second-booking-is-not-retried.md) if the thread has an earlier entity or proxy, whether managed, suspended or detached by a rollback.
 
+## Outdated instances
+
+The second rule: **no instance is written over an update that its own thread has made through another copy.** A commit marks the properties that it wrote in each detached or suspended instance of the row that lacks their values. `OutdatedEntities` keeps the marks by instance, and Hibernate's update, merge and refresh events use them. That replaced two mechanisms, one for detached and one for suspended entities, which inferred a refresh from values. A merge is also compared with its own transaction's changes.
+
+A mark forbids an assignment too, which may be an increment. The exception is a suspended instance after an inner transaction without a write to a store: setting a status in the inner and again in the outer transaction is ordinary JPA. There, only a write of the unchanged old value is refused. Two increments then lose one, as under `JpaTransactionManager`.
+
 ## Options that lost
 
+- **Joining the request's `EntityManager` only at the commit,** so that a rollback without a JPA call detaches nothing, was considered again as the common cause of these bugs. It removes no case. A rollback after a JPA call or a change must still detach, and an inner transaction must still suspend, so each check stays, and a comparison at each rollback is added.
+- **Copying a commit's values into the outdated instance** would count an increment twice in a program that repeats it in its own instance.
 - **The values at the rollback as the baseline** miss the manual retry that plain JTA saves.
 - **Counting a failed change only against a transaction with the same keys or method** misses a retry on another sailing, and refuses a batch on one sailing.
 - **Excusing a failed change by the later transaction's events** [split manual retries](bugs/excused-change-splits-manual-retry.md). It is in 8ecf2664.
@@ -55,6 +63,6 @@ Two wrong guesses: Hibernate's `isOpen` is no pure query, because it joins the s
 
 ## Cost
 
-Each writing transaction of a request reads the values of the entities that precede it, and each inner transaction [those of the suspended ones](bugs/inner-bookings-copy-all-entities.md). Another provider's entities count as changed; none was run.
+Each writing transaction of a request reads the values of the entities that precede it, and each inner transaction [those of the suspended ones](bugs/inner-bookings-copy-all-entities.md), up to three times. After a rollback, each transaction also copies the values of the detached ones when it begins. Another provider's entities count as changed; none was run.
 
 The check uses Hibernate's service provider interfaces, and the project's tests run only on Hibernate 6. The first version passed the testers' scripts on Hibernate 7 too, but failed there for every versioned entity, because a getter had been renamed. So run `DatabaseSafetyTest` and `EntityChangeTest` on Hibernate 7 after a change to `HibernateEntities` or `HibernateEvents`. Spring has no getter for what a scope without a transaction has suspended, so three private fields are read.

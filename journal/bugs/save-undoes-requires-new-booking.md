@@ -24,8 +24,6 @@ orders.save(order);
 
 **Cause:** the starter joins the request's `EntityManager` to the outer transaction, so the booking gets a new one and changes another instance. `order` stays managed with `slots=0`, and its `UPDATE` writes every column. `checkChanges` marks outdated properties only in detached entities, and checks only merges.
 
-**Fix:** an inner booking marks the properties that it has written as outdated in the suspended instances of that row. A later transaction that writes the row beside such an instance rolls back, unless the value has changed since, as by a `refresh`. [An assignment looks the same](assignment-hides-outdated-entity.md).
-
-**Cost:** an entity with `@DynamicUpdate` needs the `refresh` too.
+**Fix:** an inner booking marks the properties that it has written as outdated in the suspended instances of that row. A later transaction that writes the row beside such an instance rolls back, [until a `refresh`](assignment-hides-outdated-entity.md).
 
 **Test:** `updateOfAnEntityFromBeforeAnInnerBookingNeedsARefresh`, which failed without the fix.

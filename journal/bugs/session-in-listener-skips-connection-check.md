@@ -1,12 +1,9 @@
 # If an entity listener makes the first `getSession` call, a hidden `DataSource` is never checked
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: voters/session-in-listener-skips-connection-check
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-
+**Found by:** a model tester, on real processes.
 
 **Severity:** other promise; a rare combination. 847708ea does not cover it.
 
@@ -22,6 +19,8 @@ Scripts: voters/session-in-listener-skips-connection-check
 
 **Cause:** `ConnectionCheck` is registered after Spring's `beforeCompletion`, which has already released the connection.
 
-**Suggested fix:** list the case under "Not detected at all" in the open bug.
+**Fix:** the check is registered when the transaction begins, and keeps its result until the commit. A `getSession` during the completion applies that result, and checks the connections that were borrowed since. The booking is refused; the statement that preceded it [still commits](hidden-data-source-commits-alone.md).
 
-**Test:** [`reproductions/voters/session-in-listener-skips-connection-check`](../../reproductions/voters/session-in-listener-skips-connection-check/run), which is expected to fail.
+**Cost:** a transaction without xalog also has its connections examined once.
+
+**Test:** `DatabaseSafetyTest.firstSessionDuringTheFlushChecksTheEarlierConnections`, which failed without the fix.

@@ -1,7 +1,6 @@
 # A booking that changes or merges two copies of one JPA row can commit without one change
 
-Status: open
-Rank: 2
+Status: fixed
 Scripts: none
 
 - **Found by:** a model tester, in a survey on real processes.
@@ -10,5 +9,7 @@ Scripts: none
   - It merges into a copy that a read-only query has loaded, which writes nothing.
   - After a rollback, it merges the outdated instance, which undoes its own update. That is JPA's rule.
 - **Cause:** [The starter's check](../spring-entity-changes.md) counts any update or merge of that property by the transaction as a save.
-- **Tried:** Nothing yet. Comparing the saved value with the changed one may cover the first two.
-- **Test:** None.
+- **Fix:** An update of the transaction's own copy supersedes only a change that precedes the transaction. A later change needs a merge after it. A merge into a read-only copy saves nothing. A merge that replaces the transaction's own change to the row, flushed or not, rolls it back.
+- **Option that lost:** Comparing the saved value with the changed one. Two increments of 0 both give 1.
+- **Cost:** A booking that assigns the same value to both copies is refused too, for the same reason.
+- **Test:** In `EntityChangeTest`, `bookingThatIncrementsTwoCopiesIsRefused`, `bookingThatMergesIntoAReadOnlyCopyIsRefused`, `bookingThatMergesOverItsOwnUpdateIsRefused` and `transactionThatJtaBeganMayRepeatOnlyAFailedChangeInItsOwnCopy`, which failed without the fix.

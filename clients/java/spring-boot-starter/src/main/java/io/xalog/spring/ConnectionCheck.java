@@ -25,20 +25,39 @@ final class ConnectionCheck implements TransactionSynchronization {
     private final TransactionSynchronizationRegistry registry;
     /** Spring's completion begins before that of JTA, in which Hibernate flushes and calls entity listeners. */
     private boolean isCompleting;
+    private boolean hasXalogBranch;
+    /** An entity listener may enlist xalog after Spring has released the connections, so the result is kept. */
+    private Exception failure;
 
-    ConnectionCheck(SourceVerdicts verdicts, TransactionSynchronizationRegistry registry) {
+    private ConnectionCheck(SourceVerdicts verdicts, TransactionSynchronizationRegistry registry) {
         this.verdicts = verdicts;
         this.registry = registry;
     }
 
-    void registerCheck() {
-        TransactionSynchronizationManager.registerSynchronization(this);
-        BorrowCheck.installCheck(this::checkBorrow);
+    /** Returns the check of the thread's transaction, which the first call registers. */
+    static ConnectionCheck watchTransaction(SourceVerdicts verdicts, TransactionSynchronizationRegistry registry) {
+        if (registry.getResource(verdicts) instanceof ConnectionCheck check) {
+            return check;
+        }
+        ConnectionCheck check = new ConnectionCheck(verdicts, registry);
+        registry.putResource(verdicts, check);
+        TransactionSynchronizationManager.registerSynchronization(check);
+        return check;
+    }
+
+    void recordXalogEnlistment() {
+        hasXalogBranch = true;
+        resume();
+        if (isCompleting) {
+            beforeCompletion();
+        }
     }
 
     @Override
     public void resume() {
-        BorrowCheck.installCheck(this::checkBorrow);
+        if (hasXalogBranch) {
+            BorrowCheck.installCheck(this::checkBorrow);
+        }
     }
 
     private void checkBorrow(DataSource source, ConnectionHolder holder) {
@@ -57,7 +76,7 @@ final class ConnectionCheck implements TransactionSynchronization {
     }
 
     private void checkConnection(DataSource source, ConnectionHolder holder) throws SQLException {
-        if (!isEnlisted(source, holder) && !verdicts.allowsOtherConnections(source)) {
+        if (!verdicts.allowsOtherConnections(source) && !isEnlisted(source, holder)) {
             throw new IllegalStateException("a connection of the DataSource " + source.getClass().getName()
                     + " is outside this transaction; make it a bean, and " + DataSourceCheck.ADVICE);
         }
@@ -74,7 +93,7 @@ final class ConnectionCheck implements TransactionSynchronization {
     public void beforeCompletion() {
         isCompleting = true;
         Map<Object, Object> holders = TransactionSynchronizationManager.getResourceMap();
-        if (holders.isEmpty() || registry.getTransactionStatus() != Status.STATUS_ACTIVE) {
+        if (registry.getTransactionStatus() != Status.STATUS_ACTIVE) {
             return;
         }
         try {
@@ -84,7 +103,10 @@ final class ConnectionCheck implements TransactionSynchronization {
                     checkConnection(source, holder);
                 }
             }
-        } catch (SQLException | RuntimeException failure) {
+        } catch (SQLException | RuntimeException exception) {
+            failure = exception;
+        }
+        if (failure != null && hasXalogBranch) {
             registry.registerInterposedSynchronization(new EntityManagerFactoryCheck.BeforeCompletion(() -> {
                 throw new IllegalStateException(failure.getMessage(), failure);
             }));

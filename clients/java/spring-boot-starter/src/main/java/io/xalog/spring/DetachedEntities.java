@@ -17,8 +17,6 @@ import org.springframework.orm.jpa.EntityManagerHolder;
  * Except for {@link #addStates}, the methods must run on the request's thread.
  */
 final class DetachedEntities {
-    /** By entity, the managed instances whose row an inner booking has updated through a copy of its own. */
-    private final Map<Object, EntityState> outdatedStates = new IdentityHashMap<>();
     /** No value refers to its holder, so an entry ends with its request. */
     private static final Map<EntityManagerHolder, DetachedEntities> INSTANCES = new WeakHashMap<>();
 
@@ -29,6 +27,7 @@ final class DetachedEntities {
     private final Map<Object, EntityState> savedStates = new IdentityHashMap<>();
     /** What the rollback of a transaction that has no other tracking would detach, or null. */
     private final AtomicReference<Supplier<List<EntityState>>> unwatchedStates = new AtomicReference<>();
+    private List<EntityState> beginStates = List.of();
     private boolean hasCompletionListener;
 
     private DetachedEntities() {
@@ -91,11 +90,16 @@ final class DetachedEntities {
         savedStates.clear();
     }
 
-    void addOutdatedState(EntityState state) {
-        outdatedStates.put(state.entity(), state);
+    List<EntityState> captureCurrentStates() {
+        return getMutableStates().stream().map(EntityState::captureCurrentState).toList();
     }
 
-    List<EntityState> listOutdatedStates() {
-        return List.copyOf(outdatedStates.values());
+    /** Must run when a JTA transaction begins, whose checks may start only at its first session. */
+    void captureBeginStates() {
+        beginStates = captureCurrentStates();
+    }
+
+    List<EntityState> getBeginStates() {
+        return beginStates;
     }
 }

@@ -4,15 +4,20 @@ import com.arjuna.ats.jta.common.jtaPropertyManager;
 import jakarta.transaction.Status;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What one transaction has merged and written, as the JPA provider reports it. Only this proves that it saves
@@ -23,27 +28,44 @@ final class EntityActivity {
     record Row(Object entityType, Object key) {
     }
 
-    record Write(Row row, String propertyName) {
+    record Write(Row row, String propertyName, Object entity) {
     }
 
     private record Property(Object entityType, String name) {
     }
 
+    /** The states of an instance and of its managed copy just after a merge. */
+    private record Merge(EntityState state, EntityState copyState) {
+    }
+
     private final Supplier<List<EntityState>> trackedStates;
-    /** Both are null before the first event. Events of other types are ignored, so that a batch job uses no memory. */
+    private final Function<Object, EntityState> newStateLookup;
+    /** All are null before the first event. Events of other types are ignored, so that a batch job uses no memory. */
     private Map<Object, EntityState> statesByEntity;
     private Set<Object> entityTypes;
-    private final Set<Row> writtenRows = new HashSet<>();
-    private final Map<Property, Set<Row>> rowsByProperty = new HashMap<>();
+    /** The instance through which the transaction has last written each tracked row, or null. */
+    private Map<Row, Object> copiesByRow;
+    private final Map<Row, Set<String>> writtenProperties = new HashMap<>();
     private final List<Supplier<Write>> pendingWrites = new ArrayList<>();
+    private final Map<Object, EntityState> beginStates = new IdentityHashMap<>();
     private final Map<Object, EntityState> unflushedMerges = new IdentityHashMap<>();
     private final Map<Object, EntityState> flushedMerges = new IdentityHashMap<>();
     /** Includes the merges before a clear, which a query's automatic flush may have written without an event. */
-    private final Set<Object> mergedEntities = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Map<Object, Merge> latestMerges = new IdentityHashMap<>();
+    /** By instance, a property in which its merge has replaced the transaction's change to another copy. */
+    private final Map<Object, String> overwrittenProperties = new IdentityHashMap<>();
+    /** Those that a callback such as PreUpdate sets. It sets them again when an older instance is written. */
+    private final Set<Property> callbackProperties = new HashSet<>();
+    /** The values of the entity that the provider is flushing, or null if its row is not tracked. */
+    private Object[] valuesBeforeCallbacks;
 
-    /** trackedStates has the entities that precede the transaction. */
-    EntityActivity(Supplier<List<EntityState>> trackedStates) {
+    /**
+     * trackedStates has the entities that precede the transaction. newStateLookup returns the state of one that it
+     * has since loaded into a suspended EntityManager, or null.
+     */
+    EntityActivity(Supplier<List<EntityState>> trackedStates, Function<Object, EntityState> newStateLookup) {
         this.trackedStates = trackedStates;
+        this.newStateLookup = newStateLookup;
     }
 
     /** The checks of several contexts may watch one transaction. */
@@ -78,21 +100,29 @@ final class EntityActivity {
             List<EntityState> states = trackedStates.get();
             statesByEntity = new IdentityHashMap<>(states.size());
             entityTypes = new HashSet<>();
-            for (EntityState state : states) {
-                statesByEntity.put(state.entity(), state);
-                entityTypes.add(state.getRow().entityType);
-            }
+            copiesByRow = new HashMap<>();
+            states.forEach(this::addToIndex);
         }
+    }
+
+    private void addToIndex(EntityState state) {
+        Row row = state.getRow();
+        statesByEntity.put(state.entity(), state);
+        entityTypes.add(row.entityType);
+        copiesByRow.putIfAbsent(row, null);
     }
 
     private EntityState findState(Object entity) {
         buildIndex();
+        if (!statesByEntity.containsKey(entity)) {
+            Optional.ofNullable(newStateLookup.apply(entity)).ifPresent(this::addToIndex);
+        }
         return statesByEntity.get(entity);
     }
 
-    private boolean isTracked(Row row) {
-        buildIndex();
-        return entityTypes.contains(row.entityType);
+    /** state has the values of its entity when the transaction began. */
+    void addBeginState(EntityState state) {
+        beginStates.put(state.entity(), state);
     }
 
     /** write may return null. It is evaluated after the flush, which gives a new collection its role. */
@@ -100,11 +130,50 @@ final class EntityActivity {
         pendingWrites.add(write);
     }
 
-    void recordMerge(Object entity) {
+    /** copyLookup returns the stored state of a row's managed instance, or null. */
+    void recordMergeStart(Object entity, Function<Row, EntityState> copyLookup) {
+        EntityState state = findState(entity);
+        if (state == null || state instanceof EntityState.Unknown) {
+            return;
+        }
+        Set<String> names = new HashSet<>(listWrittenProperties(state.getRow()));
+        EntityState copyState = copyLookup.apply(state.getRow());
+        if (copyState != null) {
+            names.addAll(copyState.listChanges());
+        }
+        Object copy = copyState == null ? copiesByRow.get(state.getRow()) : copyState.entity();
+        listOutdatedProperties(state, getLatestState(state), names, copy).stream().sorted().findFirst()
+                .ifPresent(name -> overwrittenProperties.putIfAbsent(entity, name));
+    }
+
+    /** copyState supplies the current state of the merge's result, or null if no flush will write that. */
+    void recordMerge(Object entity, Supplier<EntityState> copyState) {
         EntityState state = findState(entity);
         if (state != null) {
-            mergedEntities.add(entity);
-            unflushedMerges.put(entity, state.captureCurrentState());
+            Merge merge = new Merge(state.captureCurrentState(), copyState.get());
+            if (merge.copyState != null) {
+                latestMerges.put(entity, merge);
+                unflushedMerges.put(entity, merge.state);
+            }
+        }
+    }
+
+    void recordCallbackStart(Object entity, Supplier<Row> row, Supplier<Object[]> values) {
+        buildIndex();
+        boolean mayHaveOtherCopy = !statesByEntity.containsKey(entity) || statesByEntity.size() > copiesByRow.size();
+        valuesBeforeCallbacks = mayHaveOtherCopy && copiesByRow.containsKey(row.get()) ? values.get() : null;
+    }
+
+    void recordCallbackEnd(Supplier<Row> row, String[] names, Supplier<Object[]> values) {
+        Object[] oldValues = valuesBeforeCallbacks;
+        valuesBeforeCallbacks = null;
+        if (oldValues != null) {
+            Object[] newValues = values.get();
+            // The flush itself replaces a plain collection with its own.
+            IntStream.range(0, Math.min(oldValues.length, newValues.length))
+                    .filter(index -> !(newValues[index] instanceof Collection || newValues[index] instanceof Map)
+                            && !Objects.equals(oldValues[index], newValues[index]))
+                    .forEach(index -> callbackProperties.add(new Property(row.get().entityType, names[index])));
         }
     }
 
@@ -122,10 +191,10 @@ final class EntityActivity {
     private void resolveWrites() {
         for (Supplier<Write> supplier : pendingWrites) {
             Write write = supplier.get();
-            if (write != null && isTracked(write.row)) {
-                writtenRows.add(write.row);
-                rowsByProperty.computeIfAbsent(new Property(write.row.entityType, write.propertyName),
-                        property -> new HashSet<>()).add(write.row);
+            buildIndex();
+            if (write != null && entityTypes.contains(write.row.entityType)) {
+                writtenProperties.computeIfAbsent(write.row, row -> new HashSet<>()).add(write.propertyName);
+                copiesByRow.replace(write.row, write.entity);
             }
         }
         pendingWrites.clear();
@@ -136,23 +205,43 @@ final class EntityActivity {
         return flushedMerges.isEmpty() ? state : flushedMerges.getOrDefault(state.entity(), state);
     }
 
-    /** The rows of entityType in which the transaction has written propertyName. */
-    Set<Row> listWrittenRows(Object entityType, String propertyName) {
+    /** The values of state's entity at its latest merge, or else when the transaction began, or else state. */
+    EntityState getLatestState(EntityState state) {
+        Merge merge = latestMerges.get(state.entity());
+        return merge == null ? beginStates.getOrDefault(state.entity(), state) : merge.state;
+    }
+
+    Set<String> listWrittenProperties(Row row) {
         resolveWrites();
-        return rowsByProperty.getOrDefault(new Property(entityType, propertyName), Set.of());
+        return writtenProperties.getOrDefault(row, Set.of());
+    }
+
+    /** The written properties whose values state's entity lacks. Unless it was merged, it has those of reference. */
+    Set<String> listOutdatedProperties(EntityState state, EntityState reference) {
+        Set<String> names = listWrittenProperties(state.getRow());
+        return listOutdatedProperties(state, reference, names, copiesByRow.get(state.getRow()));
+    }
+
+    /** A merge gives new associated entities their identifiers only in the copy, so that is the better reference. */
+    private Set<String> listOutdatedProperties(
+            EntityState state, EntityState reference, Set<String> names, Object copy) {
+        Merge merge = latestMerges.get(state.entity());
+        return state.listOutdatedProperties(names, merge == null ? reference : merge.copyState, copy).stream()
+                .filter(name -> !callbackProperties.contains(new Property(state.getRow().entityType, name)))
+                .collect(Collectors.toSet());
+    }
+
+    /** Names a property in which a merge of state's entity has undone this transaction's change, or returns null. */
+    String findOverwrittenProperty(EntityState state) {
+        return overwrittenProperties.get(state.entity());
     }
 
     boolean hasMerged(EntityState state) {
-        return mergedEntities.contains(state.entity());
-    }
-
-    boolean hasWritten(Row row) {
-        resolveWrites();
-        return writtenRows.contains(row);
+        return latestMerges.containsKey(state.entity());
     }
 
     boolean hasSavedChanges() {
         resolveWrites();
-        return !writtenRows.isEmpty() || !flushedMerges.isEmpty();
+        return !writtenProperties.isEmpty() || !latestMerges.isEmpty();
     }
 }

@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.springframework.orm.jpa.EntityManagerHolder;
@@ -39,6 +41,12 @@ final class EntityChangeCheck {
                     newStates.isEmpty() ? states : Stream.concat(states.stream(), newStates.stream()).toList();
             return owner == null ? DetachedEntities.getInstance(holder).applySavedStates(allStates) : allStates;
         }
+
+        /** Returns null unless holder manages entity. */
+        EntityState captureStoredState(Object entity) {
+            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            return context == null ? null : context.captureStoredState(entity);
+        }
     }
 
     EntityChangeCheck(PersistenceUnitCheck unitCheck, TransactionSynchronizationRegistry registry) {
@@ -68,6 +76,7 @@ final class EntityChangeCheck {
             if (context != null && !holder.isSynchronizedWithTransaction()) {
                 context.completeDelayedRollback();
                 DetachedEntities.getInstance(holder).watchNextCompletion(context);
+                DetachedEntities.getInstance(holder).captureBeginStates();
             }
         }
     }
@@ -98,7 +107,7 @@ final class EntityChangeCheck {
         /** The EntityManagers that precede the transaction, with the entities that its rollback would detach. */
         private final Map<EntityManagerHolder, Supplier<List<EntityState>>> initialStates = new HashMap<>();
         private final List<SuspendedManager> suspendedManagers = new ArrayList<>();
-        private final EntityActivity activity = new EntityActivity(this::listTrackedStates);
+        private final EntityActivity activity = new EntityActivity(this::listTrackedStates, this::findNewState);
         /** They update the baselines of the changes that the transaction saves. */
         private final List<Runnable> commitActions = new ArrayList<>();
         private List<EntityManagerHolder> holdersAtSuspension = List.of();
@@ -116,6 +125,7 @@ final class EntityChangeCheck {
                 // Only a flush replaces the stored values, so a read-only transaction need not copy them.
                 List<EntityState> states = isReadOnly ? List.of() : supplier.get();
                 initialStates.put(holder, isReadOnly ? supplier : () -> states);
+                DetachedEntities.getInstance(holder).getBeginStates().forEach(activity::addBeginState);
             }
             // A scope without a transaction, as with SUPPORTS, calls no listener, but has its EntityManagers suspended.
             Map<EntityManagerHolder, TransactionEntities> owners = new HashMap<>();
@@ -135,10 +145,23 @@ final class EntityChangeCheck {
         /** The changes that precede this transaction belong to owner, if there is one. */
         private void addSuspendedManager(EntityManagerHolder holder, TransactionEntities owner) {
             PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
-            if (context != null) {
-                suspendedManagers.add(new SuspendedManager(holder, owner,
-                        owner == null ? context.captureStoredStates().get() : context.captureCurrentStates()));
+            if (context == null) {
+                return;
             }
+            List<EntityState> states =
+                    owner == null ? context.captureStoredStates().get() : context.captureCurrentStates();
+            suspendedManagers.add(new SuspendedManager(holder, owner, states));
+            if (!isReadOnly) {
+                DetachedEntities.getInstance(holder).captureCurrentStates().forEach(activity::addBeginState);
+                if (owner == null) {
+                    context.captureCurrentStates().forEach(activity::addBeginState);
+                }
+            }
+        }
+
+        private EntityState findNewState(Object entity) {
+            return suspendedManagers.stream().map(manager -> manager.captureStoredState(entity))
+                    .filter(Objects::nonNull).findFirst().orElse(null);
         }
 
         private List<EntityState> listTrackedStates() {
@@ -197,10 +220,12 @@ final class EntityChangeCheck {
                 }
                 if (activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(entities.listStates());
-                    entities.listStates().stream().filter(activity::hasMerged).forEach(state -> checkMerge(state));
-                    if (hasWrites) {
-                        savedStates.replaceAll((state, savedState) ->
-                                savedState.markOutdated(state.listOverwrittenProperties(activity)));
+                    for (EntityState state : entities.listStates()) {
+                        checkMerge(state);
+                        if (activity.hasMerged(state)) {
+                            OutdatedEntities.checkWrite(state.entity(), name -> true, state.listChanges()::contains);
+                        }
+                        markOutdatedProperties(state, () -> activity.getLatestState(state), true);
                     }
                     commitActions.add(() -> entities.replaceStates(state -> savedStates.getOrDefault(state, state)));
                 }
@@ -208,7 +233,13 @@ final class EntityChangeCheck {
             for (SuspendedManager manager : suspendedManagers) {
                 if (hasWrites) {
                     checkStates(manager.listStates(), "belongs to a suspended EntityManager");
-                    markOutdatedStates(manager);
+                    manager.listStates().forEach(this::checkMerge);
+                }
+                for (EntityState state : activity.hasSavedChanges() ? manager.listStates() : List.<EntityState>of()) {
+                    // The owner's unflushed change may equal this transaction's, as after two increments. Without a
+                    // write to a store, an outer transaction may assign the property, as under Spring's own managers.
+                    markOutdatedProperties(state, () -> manager.owner == null ? activity.getLatestState(state)
+                            : manager.captureStoredState(state.entity()), hasWrites);
                 }
                 if (manager.owner == null && activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(manager.listStates());
@@ -217,38 +248,25 @@ final class EntityChangeCheck {
                 }
             }
             if (!isReadOnly) {
-                initialStates.keySet().forEach(this::checkOutdatedStates);
                 initialStates.keySet().forEach(
                         holder -> commitActions.add(DetachedEntities.getInstance(holder)::clearSavedStates));
             }
         }
 
-        private void markOutdatedStates(SuspendedManager manager) {
-            for (EntityState state : activity.hasSavedChanges() ? manager.listStates() : List.<EntityState>of()) {
-                EntityState markedState = state.markOutdated(state.listOverwrittenProperties(activity));
-                if (markedState != state) {
-                    commitActions.add(() -> DetachedEntities.getInstance(manager.holder).addOutdatedState(markedState));
-                }
+        private void markOutdatedProperties(
+                EntityState state, Supplier<EntityState> reference, boolean forbidsAssignment) {
+            Set<String> writtenNames = activity.listWrittenProperties(state.getRow());
+            if (!writtenNames.isEmpty()) {
+                Set<String> outdatedNames = activity.listOutdatedProperties(state, reference.get());
+                commitActions.add(() -> OutdatedEntities.markProperties(
+                        state.entity(), writtenNames, outdatedNames, forbidsAssignment));
             }
         }
 
-        /** An UPDATE writes every column, including those that the instance has not changed. */
-        private void checkOutdatedStates(EntityManagerHolder holder) {
-            for (EntityState state : DetachedEntities.getInstance(holder).listOutdatedStates()) {
-                boolean isWritten = activity.hasWritten(state.getRow())
-                        && (activity.hasMerged(state) || holder.getEntityManager().contains(state.entity()));
-                String property = isWritten ? state.findUnrefreshedProperty() : null;
-                Assert.state(property == null, () -> "this transaction has updated an entity that is older than an"
-                        + " inner booking, and could undo that booking's change to " + property
-                        + "; refresh the entity before you change it");
-            }
-        }
-
-        private static void checkMerge(EntityState state) {
-            String property = state.findOutdatedProperty();
-            Assert.state(property == null, () -> "this transaction has merged an entity that a rollback earlier in this"
-                    + " request has detached, and would undo a later booking's change to " + property
-                    + "; load the entity again");
+        private void checkMerge(EntityState state) {
+            String name = activity.findOverwrittenProperty(state);
+            Assert.state(name == null, () -> "this transaction has changed " + state.entity().getClass().getName() + "."
+                    + name + ", and has then undone that by merging an older instance of the row; change only one");
         }
 
         private void checkStates(List<EntityState> states, String reason) {

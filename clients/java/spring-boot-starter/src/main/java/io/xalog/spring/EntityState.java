@@ -51,6 +51,11 @@ interface EntityState {
             return captureStoredStates().get();
         }
 
+        /** Returns null unless entity, which may be null, is managed and writable. */
+        default EntityState captureStoredState(Object entity) {
+            return null;
+        }
+
         /** The stored states of the entities that were loaded after the capture of knownStates. */
         default List<EntityState> captureNewStates(List<EntityState> knownStates) {
             return List.of();
@@ -92,7 +97,7 @@ interface EntityState {
 
     Row getRow();
 
-    /** Names a changed property that activity has not written in this row, or returns null. */
+    /** Names a changed property that activity has not saved, or returns null. */
     String findDroppedChange(EntityActivity activity);
 
     /** Names a changed property, or returns null. */
@@ -106,24 +111,17 @@ interface EntityState {
         return this;
     }
 
-    /** The properties that activity has written in this row, and that this instance has not changed. */
-    default Set<String> listOverwrittenProperties(EntityActivity activity) {
+    /** The names of the changed properties. */
+    default Set<String> listChanges() {
         return Set.of();
     }
 
-    /** The same state, in which the properties in names are older than a committed booking. */
-    default EntityState markOutdated(Set<String> names) {
-        return this;
-    }
-
-    /** Names a property that is older than a committed booking, or returns null. */
-    default String findOutdatedProperty() {
-        return null;
-    }
-
-    /** The same, among those that have neither been refreshed nor assigned since. */
-    default String findUnrefreshedProperty() {
-        return null;
+    /**
+     * Those of names that the entity has loaded, and whose value in copy differs from the baseline of reference.
+     * Both belong to this row. A null copy differs in each property.
+     */
+    default Set<String> listOutdatedProperties(Set<String> names, EntityState reference, Object copy) {
+        return Set.of();
     }
 
     default boolean hasChanged() {

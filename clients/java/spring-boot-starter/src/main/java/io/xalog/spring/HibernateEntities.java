@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hibernate.HibernateException;
@@ -81,6 +82,17 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
     public Supplier<List<EntityState>> captureStoredStates() {
         List<ManagedEntity> entities = listEntities();
         return () -> captureStates(entities, createMembershipTest(entities));
+    }
+
+    @Override
+    public EntityState captureStoredState(Object entity) {
+        EntityEntry entry = entity == null ? null : session.getPersistenceContextInternal().getEntry(entity);
+        if (entry == null || entry.getLoadedState() == null || entry.getId() == null) {
+            return null;
+        }
+        ManagedEntity managed = new ManagedEntity(entity, entry.getId(), entry.getPersister(), entry.getLoadedState());
+        return captureStates(List.of(managed),
+                value -> value != null && session.getPersistenceContextInternal().isEntryFor(value)).get(0);
     }
 
     @Override
@@ -156,42 +168,28 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
     }
 
-    private record State(Object entity, Object identifier, Mapping mapping, Object[] baseline,
-            Set<String> outdatedNames) implements EntityState {
-        State(Object entity, Object identifier, Mapping mapping, Object[] baseline) {
-            this(entity, identifier, mapping, baseline, Set.of());
+    private record State(Object entity, Object identifier, Mapping mapping, Object[] baseline) implements EntityState {
+        private Set<String> listNames(IntPredicate isIncluded) {
+            return IntStream.range(0, baseline.length).filter(isIncluded).mapToObj(index -> mapping.names[index])
+                    .collect(Collectors.toSet());
         }
 
-        private Stream<String> streamUnchangedNames(IntPredicate isIncluded) {
+        @Override
+        public Set<String> listChanges() {
             Object[] values = mapping.persister.getValues(entity);
-            return IntStream.range(0, values.length).filter(isIncluded)
-                    .filter(index -> mapping.kinds[index] != PropertyKind.IGNORED
-                            && !mapping.isChanged(index, values[index], baseline[index]))
-                    .mapToObj(index -> mapping.names[index]);
+            return listNames(index -> mapping.isChanged(index, values[index], baseline[index]));
         }
 
         @Override
-        public Set<String> listOverwrittenProperties(EntityActivity activity) {
-            return !activity.hasWritten(getRow()) ? Set.of()
-                    : Set.copyOf(streamUnchangedNames(index -> isWritten(activity, index)).toList());
-        }
-
-        @Override
-        public EntityState markOutdated(Set<String> names) {
-            return names.isEmpty() ? this : new State(entity, identifier, mapping, baseline,
-                    Set.copyOf(Stream.concat(outdatedNames.stream(), names.stream()).toList()));
-        }
-
-        @Override
-        public String findUnrefreshedProperty() {
-            return streamUnchangedNames(index -> outdatedNames.contains(mapping.names[index])).findFirst()
-                    .map(name -> mapping.persister.getEntityName() + "." + name).orElse(null);
-        }
-
-        @Override
-        public String findOutdatedProperty() {
-            return outdatedNames.stream().sorted().findFirst()
-                    .map(name -> mapping.persister.getEntityName() + "." + name).orElse(null);
+        public Set<String> listOutdatedProperties(Set<String> names, EntityState reference, Object copy) {
+            Object[] values = mapping.persister.getValues(entity);
+            Object[] copyValues = copy == null ? null : mapping.persister.getValues(copy);
+            return listNames(index -> names.contains(mapping.names[index])
+                    && mapping.kinds[index] != PropertyKind.IGNORED && !isUnloadedCollection(values[index])
+                    && values[index] != LazyPropertyInitializer.UNFETCHED_PROPERTY
+                    && (copy == null || !(reference instanceof State known)
+                            || known.baseline[index] instanceof CollectionValue value && value.elements == null
+                            || mapping.isChanged(index, copyValues[index], known.baseline[index])));
         }
 
         @Override
@@ -206,7 +204,9 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
         @Override
         public String findDroppedChange(EntityActivity activity) {
-            return findChange(mapping.persister.getValues(entity), index -> !isWritten(activity, index));
+            // A write through another copy supersedes only a change that precedes the transaction or its merge.
+            return findChange(mapping.persister.getValues(entity), index -> !isWritten(activity, index)
+                    || activity.getLatestState(this).listChanges().contains(mapping.names[index]));
         }
 
         private String findChange(Object[] values, IntPredicate isIncluded) {
@@ -221,8 +221,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
 
         private boolean isWritten(EntityActivity activity, int index) {
-            Row row = getRow();
-            return activity.listWrittenRows(row.entityType(), mapping.names[index]).contains(row);
+            return activity.listWrittenProperties(getRow()).contains(mapping.names[index]);
         }
 
         @Override
@@ -233,10 +232,10 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
         @Override
         public EntityState captureWrittenState(EntityActivity activity) {
-            return !activity.hasWritten(getRow()) ? this : captureState(mapping.persister, () -> {
+            return activity.listWrittenProperties(getRow()).isEmpty() ? this : captureState(mapping.persister, () -> {
                 Object[] values = mapping.copyCurrentValues(entity);
                 Arrays.setAll(values, index -> isWritten(activity, index) ? values[index] : baseline[index]);
-                return new State(entity, identifier, mapping, values, outdatedNames);
+                return new State(entity, identifier, mapping, values);
             });
         }
     }

@@ -3,16 +3,23 @@ package io.xalog.spring;
 import io.xalog.spring.EntityActivity.Row;
 import io.xalog.spring.EntityActivity.Write;
 import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.IntStream;
+import org.hibernate.Hibernate;
+import org.hibernate.annotations.DynamicUpdate;
 import org.hibernate.engine.spi.EntityKey;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
+import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.event.service.spi.EventListenerRegistry;
 import org.hibernate.event.spi.AbstractCollectionEvent;
 import org.hibernate.event.spi.ClearEvent;
 import org.hibernate.event.spi.ClearEventListener;
 import org.hibernate.event.spi.EventType;
+import org.hibernate.event.spi.FlushEntityEvent;
+import org.hibernate.event.spi.FlushEntityEventListener;
 import org.hibernate.event.spi.FlushEvent;
 import org.hibernate.event.spi.FlushEventListener;
 import org.hibernate.event.spi.MergeContext;
@@ -26,12 +33,19 @@ import org.hibernate.event.spi.PostCollectionUpdateEvent;
 import org.hibernate.event.spi.PostCollectionUpdateEventListener;
 import org.hibernate.event.spi.PostUpdateEvent;
 import org.hibernate.event.spi.PostUpdateEventListener;
+import org.hibernate.event.spi.RefreshContext;
+import org.hibernate.event.spi.RefreshEvent;
+import org.hibernate.event.spi.RefreshEventListener;
 import org.hibernate.persister.entity.EntityPersister;
 
-/** Reports a factory's events to the {@link EntityActivity} of the thread's transaction. Requires Hibernate. */
+/**
+ * Reports a factory's events to the {@link EntityActivity} of the thread's transaction, and to
+ * {@link OutdatedEntities}. Requires Hibernate.
+ */
 record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventListener, FlushEventListener,
         ClearEventListener, PostUpdateEventListener, PostCollectionRecreateEventListener,
-        PostCollectionRemoveEventListener, PostCollectionUpdateEventListener {
+        PostCollectionRemoveEventListener, PostCollectionUpdateEventListener, RefreshEventListener,
+        FlushEntityEventListener {
     private static final Set<SessionFactoryImplementor> FACTORIES = Collections.newSetFromMap(new WeakHashMap<>());
 
     private record EntityType(SessionFactoryImplementor factory, String rootEntityName) {
@@ -48,6 +62,10 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
 
     private void appendTo(EventListenerRegistry registry) {
         registry.getEventListenerGroup(EventType.MERGE).appendListener(this);
+        registry.getEventListenerGroup(EventType.MERGE).prependListener(new PrecedingListener());
+        registry.getEventListenerGroup(EventType.FLUSH_ENTITY).appendListener(this);
+        registry.getEventListenerGroup(EventType.FLUSH_ENTITY).prependListener(new PrecedingListener());
+        registry.getEventListenerGroup(EventType.REFRESH).appendListener(this);
         registry.getEventListenerGroup(EventType.FLUSH).appendListener(this);
         registry.getEventListenerGroup(EventType.CLEAR).appendListener(this);
         registry.getEventListenerGroup(EventType.POST_UPDATE).appendListener(this);
@@ -61,9 +79,67 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
                 new EntityKey(identifier, persister));
     }
 
+    /** Returns null for an uninitialized proxy, which has no values. */
+    private static Object findInstance(Object entity) {
+        return Hibernate.isInitialized(entity) ? Hibernate.unproxy(entity) : null;
+    }
+
+    private static Row createRow(FlushEntityEvent event) {
+        Object identifier = event.getEntityEntry().getId();
+        return identifier == null ? null : createRow(event.getEntityEntry().getPersister(), identifier);
+    }
+
+    /** Sees the entities before Hibernate's own listener changes them. */
+    private static final class PrecedingListener implements MergeEventListener, FlushEntityEventListener {
+        @Override
+        public void onMerge(MergeEvent event) {
+            SessionImplementor session = event.getSession();
+            Object entity = findInstance(event.getOriginal());
+            if (entity != null && !session.getPersistenceContextInternal().isEntryFor(entity)) {
+                OutdatedEntities.checkWrite(entity, name -> true, name -> true);
+                EntityActivity.publishEvent(activity -> activity.recordMergeStart(entity,
+                        row -> new HibernateEntities(session).captureStoredState(
+                                session.getPersistenceContextInternal().getEntity((EntityKey) row.key()))));
+            }
+        }
+
+        @Override
+        public void onMerge(MergeEvent event, MergeContext context) {
+            onMerge(event);
+        }
+
+        @Override
+        public void onFlushEntity(FlushEntityEvent event) {
+            EntityActivity.publishEvent(activity -> activity.recordCallbackStart(event.getEntity(),
+                    () -> createRow(event), () -> event.getEntityEntry().getPersister().getValues(event.getEntity())));
+        }
+    }
+
+    @Override
+    public void onFlushEntity(FlushEntityEvent event) {
+        EntityPersister persister = event.getEntityEntry().getPersister();
+        EntityActivity.publishEvent(activity -> activity.recordCallbackEnd(
+                () -> createRow(event), persister.getPropertyNames(), () -> persister.getValues(event.getEntity())));
+    }
+
+    @Override
+    public void onRefresh(RefreshEvent event) {
+        Optional.ofNullable(findInstance(event.getObject())).ifPresent(OutdatedEntities::clearMarks);
+    }
+
+    /** A cascaded refresh. */
+    @Override
+    public void onRefresh(RefreshEvent event, RefreshContext context) {
+        onRefresh(event);
+    }
+
     @Override
     public void onMerge(MergeEvent event) {
-        EntityActivity.publishEvent(activity -> activity.recordMerge(event.getEntity()));
+        EntityActivity.publishEvent(activity -> activity.recordMerge(event.getEntity(), () -> {
+            EntityState copyState =
+                    new HibernateEntities(event.getSession()).captureStoredState(findInstance(event.getResult()));
+            return copyState == null ? null : copyState.captureCurrentState();
+        }));
     }
 
     /** A cascaded merge. */
@@ -85,13 +161,31 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
     /** Without a snapshot, as after the native API's reattachment, Hibernate writes every property. */
     @Override
     public void onPostUpdate(PostUpdateEvent event) {
+        if (OutdatedEntities.isMarked(event.getEntity())) {
+            checkUpdate(event);
+        }
         EntityActivity.publishEvent(activity -> {
-            String[] names = event.getPersister().getPropertyNames();
             Row row = createRow(event.getPersister(), event.getId());
-            int[] indexes = event.getDirtyProperties();
-            (indexes == null ? IntStream.range(0, names.length) : IntStream.of(indexes))
-                    .forEach(index -> activity.recordWrite(() -> new Write(row, names[index])));
+            listDirtyNames(event).forEach(name -> activity.recordWrite(() -> new Write(row, name, event.getEntity())));
         });
+    }
+
+    private static List<String> listDirtyNames(PostUpdateEvent event) {
+        String[] names = event.getPersister().getPropertyNames();
+        int[] indexes = event.getDirtyProperties();
+        return indexes == null ? List.of(names) : IntStream.of(indexes).mapToObj(index -> names[index]).toList();
+    }
+
+    /** By default, an UPDATE also writes the columns that the instance has not changed. */
+    private static void checkUpdate(PostUpdateEvent event) {
+        EntityPersister persister = event.getPersister();
+        List<String> dirtyNames = listDirtyNames(event);
+        boolean isDynamic = persister.getMappedClass().isAnnotationPresent(DynamicUpdate.class);
+        OutdatedEntities.checkWrite(event.getEntity(),
+                name -> (!isDynamic || dirtyNames.contains(name)) && !persister.getPropertyTypes()[
+                        List.of(persister.getPropertyNames()).indexOf(name)].isCollectionType(),
+                dirtyNames::contains);
+        dirtyNames.forEach(name -> OutdatedEntities.recordAssignment(event.getEntity(), name));
     }
 
     @Override
@@ -118,18 +212,26 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
     private void recordCollectionWrite(AbstractCollectionEvent event) {
         if (event.getCollection() != null && event.getAffectedOwnerIdOrNull() != null) {
             String role = event.getCollection().getRole();
-            EntityActivity.publishEvent(activity -> activity.recordWrite(() -> createCollectionWrite(
-                    role == null ? event.getCollection().getRole() : role, event.getAffectedOwnerIdOrNull())));
+            Object owner = event.getAffectedOwnerOrNull();
+            // Only the other kinds of collection can overwrite an element that they have not loaded.
+            if (role != null && owner != null && OutdatedEntities.isMarked(owner)
+                    && !(event.getCollection() instanceof Set)
+                    && !factory.getMappingMetamodel().getCollectionDescriptor(role).isInverse()) {
+                OutdatedEntities.checkWrite(
+                        owner, createCollectionWrite(role, event).propertyName()::equals, name -> true);
+            }
+            EntityActivity.publishEvent(activity -> activity.recordWrite(
+                    () -> createCollectionWrite(role == null ? event.getCollection().getRole() : role, event)));
         }
     }
 
     /** A role consists of the owner's entity name and the path of the property. */
-    private Write createCollectionWrite(String role, Object ownerIdentifier) {
+    private Write createCollectionWrite(String role, AbstractCollectionEvent event) {
         if (role == null) {
             return null;
         }
         EntityPersister owner = factory.getMappingMetamodel().getCollectionDescriptor(role).getOwnerEntityPersister();
-        return new Write(createRow(owner, ownerIdentifier),
-                role.substring(owner.getEntityName().length() + 1).split("\\.")[0]);
+        return new Write(createRow(owner, event.getAffectedOwnerIdOrNull()),
+                role.substring(owner.getEntityName().length() + 1).split("\\.")[0], event.getAffectedOwnerOrNull());
     }
 }

@@ -47,12 +47,16 @@ final class TransactionChecks implements DisposableBean {
         /** An exception from here would leave the transaction open, so the commit throws it. */
         @Override
         public void afterBegin(TransactionExecution transaction, Throwable beginFailure) {
-            if (beginFailure != null || unitCheck == null
-                    || !TransactionSynchronizationManager.isSynchronizationActive()) {
+            if (beginFailure != null || !TransactionSynchronizationManager.isSynchronizationActive()) {
                 return;
             }
             try {
-                joinEntityManagers(transaction);
+                if (OptionalLibraries.HAS_SPRING_JDBC) {
+                    ConnectionCheck.watchTransaction(verdicts, registry);
+                }
+                if (unitCheck != null) {
+                    joinEntityManagers(transaction);
+                }
             } catch (RuntimeException failure) {
                 TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
                     @Override
@@ -118,7 +122,7 @@ final class TransactionChecks implements DisposableBean {
         }
         if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
-            new ConnectionCheck(verdicts, registry).registerCheck();
+            ConnectionCheck.watchTransaction(verdicts, registry).recordXalogEnlistment();
         }
     }
 

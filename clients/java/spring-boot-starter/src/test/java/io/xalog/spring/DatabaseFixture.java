@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.spring.JpaConfigurations.BookingRow;
+import io.xalog.spring.JpaConfigurations.Invoice;
 import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.Voyage;
 import io.xalog.testing.PostgresServer;
@@ -63,6 +64,7 @@ abstract class DatabaseFixture extends StarterFixture {
         plainTemplate.execute("DELETE FROM bookings");
         plainTemplate.execute(Shipment.SCHEMA_SQL);
         plainTemplate.execute(Voyage.SCHEMA_SQL);
+        plainTemplate.execute(Invoice.SCHEMA_SQL);
         sailing = "sailing-" + sailingCount.incrementAndGet();
         createSailing(sailing, 1);
     }

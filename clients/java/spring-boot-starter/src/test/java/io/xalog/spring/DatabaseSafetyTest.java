@@ -568,6 +568,34 @@ class DatabaseSafetyTest extends DatabaseFixture {
         assertOutcome(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"before the flush", "during the flush", "without a session"})
+    void firstSessionDuringTheFlushChecksTheEarlierConnections(String statementTime) throws Throwable {
+        JtaTransactionManager manager = context.getBean(JtaTransactionManager.class);
+        TransactionStatus transaction = manager.getTransaction(null);
+        boolean isDuringFlush = statementTime.equals("during the flush");
+        boolean hasSession = !statementTime.equals("without a session");
+        if (!isDuringFlush) {
+            plainTemplate.execute("SELECT 1");
+        }
+        manager.getTransactionManager().getTransaction().registerSynchronization(
+                new EntityManagerFactoryCheck.BeforeCompletion(() -> {
+                    if (isDuringFlush) {
+                        plainTemplate.execute("SELECT 1");
+                    }
+                    if (hasSession) {
+                        context.getBean(XalogNodes.class).getSession("inventory")
+                                .increment(sailing.getBytes(UTF_8), -1);
+                    }
+                }));
+        if (hasSession) {
+            assertRefused("DriverManagerDataSource is outside this transaction", () -> manager.commit(transaction));
+        } else {
+            manager.commit(transaction);
+        }
+        assertOutcome(0);
+    }
+
     @Test
     void commitHookMayUseASourceThatIsInNoBean() throws Exception {
         bookSlot(context, Executors.callable(() ->

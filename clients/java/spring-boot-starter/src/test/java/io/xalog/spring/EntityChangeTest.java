@@ -1,22 +1,26 @@
 package io.xalog.spring;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.Retries;
+import io.xalog.client.XalogException;
 import io.xalog.spring.JpaConfigurations.BookingRow;
 import io.xalog.spring.JpaConfigurations.Document;
+import io.xalog.spring.JpaConfigurations.Invoice;
 import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.SpringFactory;
 import io.xalog.spring.JpaConfigurations.Voyage;
 import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
+import jakarta.transaction.RollbackException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,7 +28,6 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.opentest4j.AssertionFailedError;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.annotation.Propagation;
@@ -55,9 +58,31 @@ class EntityChangeTest extends DatabaseFixture {
                 plainTemplate.queryForList("SELECT slots FROM voyages ORDER BY id", Integer.class));
     }
 
-    private static void expectFailedBooking(String bugName, Executable booking) {
-        assertThrows(AssertionFailedError.class, () -> assertDoesNotThrow(booking),
+    /** Passes only if booking, which should succeed, is refused for the change that a failed transaction has left. */
+    private static void expectRefusedBooking(String bugName, Executable booking) {
+        assertRefused("the change to " + Voyage.class.getName() + ".slots, in an entity that a rollback", () -> {
+            throw expectFailedBooking(bugName, booking);
+        });
+    }
+
+    /** Returns the rollback of booking, which should succeed. */
+    private static UnexpectedRollbackException expectFailedBooking(String bugName, Executable booking) {
+        return assertThrows(UnexpectedRollbackException.class, booking,
                 "journal/bugs/" + bugName + ".md appears to be fixed");
+    }
+
+    /** Passes only if the booking, which should be retried, fails with the restart during its only attempt. */
+    private void expectMissingRetry(String bugName, Request request, Runnable work) {
+        AtomicInteger attemptCount = new AtomicInteger();
+        Throwable rollback = expectFailedBooking(bugName, () -> bookSlotWithOneFailure(request, attemptCount, work));
+        assertEquals(1, attemptCount.get());
+        assertTrue(containsRetryableFailure(rollback), () -> "no retryable XalogException caused " + rollback);
+    }
+
+    private static boolean containsRetryableFailure(Throwable failure) {
+        return failure instanceof XalogException exception && exception.isRetryable()
+                || Stream.concat(Stream.ofNullable(failure.getCause()), Stream.of(failure.getSuppressed()))
+                        .anyMatch(EntityChangeTest::containsRetryableFailure);
     }
 
     @ParameterizedTest
@@ -84,7 +109,7 @@ class EntityChangeTest extends DatabaseFixture {
             IntFunction<Voyage> lookup = usesQuery ? request::queryVoyage : request::findVoyage;
             List.of(1, 2, 3).forEach(lookup::apply);
             request.rollBackTransaction(() -> lookup.apply(1).slots++);
-            expectFailedBooking("failed-booking-refuses-later-bookings",
+            expectRefusedBooking("failed-booking-refuses-later-bookings",
                     () -> bookSlot(request, () -> lookup.apply(2).slots++));
         });
         assertSlots(0, 0, 0, 0);
@@ -95,7 +120,7 @@ class EntityChangeTest extends DatabaseFixture {
         runJpaRequest(request -> {
             Voyage voyage = request.findVoyage(1);
             request.rollBackTransaction(() -> request.findVoyage(1).slots++);
-            expectFailedBooking("failed-change-refuses-other-kind-of-booking", () -> bookSlot(request, () -> { }));
+            expectRefusedBooking("failed-change-refuses-other-kind-of-booking", () -> bookSlot(request, () -> { }));
             assertRefused("Voyage.slots", () -> bookSlot(request, () -> voyage.slots++));
         });
         assertSlots(0, 0, 0, 0);
@@ -106,7 +131,7 @@ class EntityChangeTest extends DatabaseFixture {
         runJpaRequest(request -> {
             Voyage voyage = request.findVoyage(1);
             request.rollBackTransaction(() -> voyage.slots = 1);
-            expectFailedBooking("failed-change-refuses-other-kind-of-booking", () -> bookSlot(request, () -> { }));
+            expectRefusedBooking("failed-change-refuses-other-kind-of-booking", () -> bookSlot(request, () -> { }));
         });
     }
 
@@ -263,8 +288,8 @@ class EntityChangeTest extends DatabaseFixture {
     void knownBugBookingIsNotRetriedBesideAnUnchangedEarlierEntity() throws Throwable {
         runJpaRequest(request -> {
             request.manager().find(Shipment.class, 1);
-            expectFailedBooking("second-booking-is-not-retried",
-                    () -> bookSlotWithOneFailure(request, new AtomicInteger(), () -> request.findVoyage(1).slots++));
+            expectMissingRetry("second-booking-is-not-retried", request,
+                    () -> request.findVoyage(1).slots++);
         });
         assertSlots(0, 0, 0, 0);
     }
@@ -397,8 +422,8 @@ class EntityChangeTest extends DatabaseFixture {
     void knownBugBookingThatFindsAnEarlierProxyIsNotRetried() throws Throwable {
         runJpaRequest(request -> {
             request.manager().find(Shipment.class, 1);
-            expectFailedBooking("booking-of-earlier-entity-is-not-retried",
-                    () -> bookSlotWithOneFailure(request, new AtomicInteger(), () -> request.findRow().markBooked()));
+            expectMissingRetry("booking-of-earlier-entity-is-not-retried", request,
+                    () -> request.findRow().markBooked());
         });
         assertOutcome(0, "new");
     }
@@ -432,5 +457,236 @@ class EntityChangeTest extends DatabaseFixture {
             assertRefused("Shipment.weight", () -> bookSlot(request, () -> shipment.weight++));
         });
         assertOutcome(0, "new");
+    }
+
+    private static void commitWork(Request request, Runnable work) {
+        TransactionTemplate template = request.createTemplate();
+        template.setPropagationBehavior(Propagation.REQUIRES_NEW.value());
+        template.executeWithoutResult(status -> work.run());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"before", "after", "after a refresh", "before a flush and a refresh"})
+    void incrementBesideAnInnerBookingNeedsAnEarlierRefresh(String incrementTime) throws Throwable {
+        boolean isSaved = incrementTime.equals("after a refresh");
+        runJpaRequest(request -> {
+            Executable outer = () -> commitWork(request, () -> {
+                Voyage voyage = request.findVoyage(1);
+                voyage.slots += incrementTime.equals("before") ? 1 : 0;
+                bookSlot(request, () -> request.findVoyage(1).slots++);
+                if (isSaved) {
+                    request.manager().refresh(voyage);
+                }
+                voyage.slots += incrementTime.equals("before") ? 0 : 1;
+                if (incrementTime.contains("flush")) {
+                    request.manager().flush();
+                    request.manager().refresh(voyage);
+                }
+            });
+            if (isSaved) {
+                outer.execute();
+            } else {
+                assertRefused("Voyage.slots", outer);
+            }
+        });
+        assertSlots(1, isSaved ? 2 : 1, 0, 0);
+    }
+
+    @Test
+    void incrementAfterAnInnerBookingIsRefusedWithoutOpenInView() {
+        Request request = new Request(jpaContext, null);
+        assertRefused("Voyage.slots", () -> commitWork(request, () -> {
+            Voyage voyage = request.findVoyage(1);
+            bookSlot(request, () -> request.findVoyage(1).slots++);
+            voyage.slots++;
+        }));
+        assertSlots(1, 1, 0, 0);
+    }
+
+    @Test
+    void refreshOutsideATransactionPermitsAnIncrement() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            commitWork(request, () -> bookSlot(request, () -> request.findVoyage(1).slots++));
+            request.manager().refresh(voyage);
+            commitWork(request, () -> voyage.slots++);
+        });
+        assertSlots(1, 2, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"assignment", "reset", "update", "merge"})
+    void innerUpdateWithoutXalogMayBeOverwrittenOnlyByAnAssignment(String step) throws Throwable {
+        boolean isSaved = step.equals("assignment") || step.equals("reset");
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            commitWork(request, () -> {
+                commitWork(request, () -> request.findVoyage(1).status = "processing");
+                if (step.equals("reset")) {
+                    commitWork(request, () -> request.findVoyage(1).status = null);
+                } else if (isSaved) {
+                    voyage.status = "done";
+                }
+            });
+            if (step.equals("merge")) {
+                request.rollBackTransaction();
+            }
+            Executable update = () -> commitWork(request, () -> request.manager().merge(voyage).slots++);
+            if (isSaved) {
+                update.execute();
+            } else {
+                assertRefused("Voyage.status", update);
+            }
+        });
+        assertSlots(0, isSaved ? 1 : 0, 0, 0);
+    }
+
+    @Test
+    void dynamicUpdateOfAnotherPropertyNeedsNoRefresh() throws Throwable {
+        runJpaRequest(request -> commitWork(request, () -> {
+            Invoice invoice = request.manager().find(Invoice.class, 1);
+            bookSlot(request, () -> request.getCurrentManager().find(Invoice.class, 1).amount++);
+            invoice.status = "sent";
+        }));
+        assertEquals("1 sent", plainTemplate.queryForObject("SELECT amount || ' ' || status FROM invoices",
+                String.class));
+    }
+
+    @Test
+    void changeToACollectionThatAnInnerBookingHasWrittenIsRefused() throws Throwable {
+        runJpaRequest(request -> assertRefused("Invoice.notes", () -> commitWork(request, () -> {
+            List<String> notes = request.manager().find(Invoice.class, 1).notes;
+            assertEquals(0, notes.size());
+            bookSlot(request, () -> request.getCurrentManager().find(Invoice.class, 1).notes.add("a"));
+            notes.add("b");
+        })));
+        assertEquals(List.of("a"), plainTemplate.queryForList("SELECT notes FROM notes", String.class));
+    }
+
+    @Test
+    void mergeThatWouldUndoAnUpdateWithoutXalogIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            commitWork(request, () -> request.findVoyage(1).slots++);
+            assertRefused("Voyage.slots", () -> commitWork(request, () -> request.manager().merge(voyage)));
+        });
+        assertSlots(0, 1, 0, 0);
+    }
+
+    @Test
+    void entityMayBeMergedRepeatedlyAlthoughACallbackChangesItsCopy() throws Throwable {
+        runJpaRequest(request -> {
+            Invoice invoice = request.manager().find(Invoice.class, 1);
+            assertEquals(0, invoice.notes.size());
+            request.rollBackTransaction();
+            Runnable update = () -> {
+                for (int index = 0; index < 3; index++) {
+                    invoice.amount++;
+                    invoice.notes = Stream.concat(invoice.notes.stream(), Stream.of("note")).toList();
+                    request.manager().merge(invoice);
+                    request.manager().createQuery("from Invoice", Invoice.class).getResultList();
+                    if (index == 1) {
+                        request.manager().clear();
+                    }
+                }
+            };
+            commitWork(request, update);
+            bookSlot(request, update);
+            commitWork(request, update);
+        });
+        assertEquals(9, plainTemplate.queryForObject("SELECT amount FROM invoices", Integer.class));
+        assertEquals(9, plainTemplate.queryForObject("SELECT count(*) FROM notes", Integer.class));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "before", "after", "after a flush", "after a clear"})
+    void bookingThatIncrementsTwoCopiesIsRefused(String mergeTime) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> {
+                if (mergeTime.equals("before")) {
+                    request.manager().merge(voyage);
+                }
+                voyage.slots++;
+                request.findVoyage(1).slots++;
+                if (mergeTime.startsWith("after a")) {
+                    request.manager().flush();
+                }
+                if (mergeTime.equals("after a clear")) {
+                    request.manager().clear();
+                }
+                if (mergeTime.startsWith("after")) {
+                    request.manager().merge(voyage);
+                }
+            }));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void transactionThatJtaBeganMayRepeatOnlyAFailedChangeInItsOwnCopy(boolean isFailedChange) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction(() -> voyage.slots += isFailedChange ? 1 : 0);
+            var jta = request.context().getBean(JtaTransactionManager.class).getTransactionManager();
+            jta.begin();
+            voyage.slots += isFailedChange ? 0 : 1;
+            request.context().getBean(XalogNodes.class).getSession("inventory").put(new byte[1], new byte[1]);
+            request.manager().find(Voyage.class, 1).slots++;
+            if (isFailedChange) {
+                jta.commit();
+            } else {
+                assertThrows(RollbackException.class, jta::commit);
+            }
+        });
+        assertSlots(0, isFailedChange ? 1 : 0, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bookingThatMergesOverItsOwnUpdateIsRefused(boolean isSuspended) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            Runnable booking = () -> bookSlot(request, () -> {
+                request.findVoyage(1).slots++;
+                voyage.status = "confirmed";
+                request.getCurrentManager().merge(voyage);
+            });
+            if (!isSuspended) {
+                request.rollBackTransaction();
+            }
+            assertRefused("Voyage.slots", isSuspended ? () -> request.runReadOnlyTransaction(booking) : booking::run);
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void bookingThatMergesIntoAReadOnlyCopyIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> {
+                request.manager().createQuery("from Voyage", Voyage.class).setHint("org.hibernate.readOnly", true)
+                        .getResultList();
+                voyage.slots++;
+                request.manager().merge(voyage);
+            }));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void bookingMayMergeAnEntityThatItLoadedIntoASuspendedManager() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            request.runReadOnlyTransaction(() -> bookSlot(request, () -> {
+                shipment.booking.markBooked();
+                request.getCurrentManager().merge(shipment.booking);
+            }));
+        });
+        assertOutcome(1, "booked");
     }
 }

@@ -14,11 +14,13 @@ import jakarta.persistence.Id;
 import jakarta.persistence.ManyToOne;
 import jakarta.persistence.OneToMany;
 import jakarta.persistence.OneToOne;
+import jakarta.persistence.PreUpdate;
 import jakarta.persistence.Table;
 import jakarta.persistence.Version;
 import java.util.List;
 import java.util.Map;
 import javax.sql.DataSource;
+import org.hibernate.annotations.DynamicUpdate;
 import org.springframework.context.annotation.Bean;
 import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
@@ -124,13 +126,39 @@ final class JpaConfigurations {
         Voyage billed;
     }
 
+    /** Has a property that each update sets, as with auditing. */
+    @Entity(name = "Invoice")
+    @Table(name = "invoices")
+    @DynamicUpdate
+    static class Invoice {
+        static final String SCHEMA_SQL = """
+                DROP TABLE IF EXISTS invoices, notes;
+                CREATE TABLE invoices (id int, amount int, status text, modification bigint);
+                CREATE TABLE notes (invoice_id int, notes text);
+                INSERT INTO invoices VALUES (1, 0, 'new', 0)""";
+
+        @Id
+        int id;
+        int amount;
+        String status;
+        long modification;
+        @ElementCollection
+        @CollectionTable(name = "notes")
+        List<String> notes;
+
+        @PreUpdate
+        void recordModification() {
+            modification = System.nanoTime();
+        }
+    }
+
     static class SpringFactory {
         @Bean
         LocalContainerEntityManagerFactoryBean createFactoryBean(DataSource source) {
             LocalContainerEntityManagerFactoryBean bean = new LocalContainerEntityManagerFactoryBean();
             bean.setJtaDataSource(source);
             bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName(), Shipment.class.getName(),
-                    Voyage.class.getName(), Document.class.getName()));
+                    Voyage.class.getName(), Document.class.getName(), Invoice.class.getName()));
             bean.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
             bean.setJpaPropertyMap(Map.of("hibernate.transaction.jta.platform", "JBossTS"));
             return bean;

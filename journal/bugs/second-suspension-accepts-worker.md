@@ -1,12 +1,9 @@
 # Under Atomikos, a worker writes into a transaction that is suspended for the second time
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: sessions/second-suspension-accepts-worker
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-
+**Found by:** a model tester, on real processes.
 
 **Severity:** A write that was to be refused returns, and commits with the suspended transaction.
 
@@ -20,9 +17,9 @@ Scripts: sessions/second-suspension-accepts-worker
 
 **Cause:** Atomikos 6.0's `TransactionImp.resumeEnlistedXaReources` removes each resource from its map, so no later suspension calls `end(TMSUSPEND)`. `AtomikosAdapter` does not override `isSuspended`.
 
-**Suggested fix:** record the suspension in `ObservedTransactionManager.suspend` and `resume`, and report it from `isSuspended`.
+**Fix:** `ObservedTransactionManager` counts each transaction's suspensions and resumptions, and `isSuspended` reports them.
 
-**Test:** [`reproductions/sessions/second-suspension-accepts-worker`](../../reproductions/sessions/second-suspension-accepts-worker/run), which is expected to fail.
+**Test:** `noThreadCanUseTheSessionOfASuspendedTransaction` now also suspends twice, which failed without the fix.
 
 The promises:
 

@@ -1,12 +1,9 @@
 # A session that a worker thread has enlisted accepts other transactions, and refuses its own
 
-Status: open
-Rank: 4
+Status: fixed
 Scripts: sessions/session-enlisted-by-worker-has-no-transaction
 
-**Found by:** a model tester, on real processes. No fix has been tried.
-
-
+**Found by:** a model tester, on real processes.
 
 **Severity:** A write of a transaction that rolled back is committed with another. In the session's next transaction, that transaction's own thread gets `IllegalStateException`.
 
@@ -20,9 +17,9 @@ Scripts: sessions/session-enlisted-by-worker-has-no-transaction
 
 **Cause:** `SessionBranches.addBranch` records the enlisting thread's transaction, which is null. `belongsToCallingThread` then applies the rule for a manager without an adapter, and ignores the caller's transaction and any suspension.
 
-**Suggested fix:** under an adapter, find the transaction by the branch's XID, as `NarayanaAdapter.findTransaction` does.
+**Fix:** the adapter finds the transaction by the branch's XID, unless the thread is in a subordinate or nested one, whose XID may name its parent. The enlisting worker may still use the session. So may the threads of a transaction that already had no thread at the enlistment, as before.
 
-**Test:** [`reproductions/sessions/session-enlisted-by-worker-has-no-transaction`](../../reproductions/sessions/session-enlisted-by-worker-has-no-transaction/run), which is expected to fail.
+**Test:** `sessionThatAWorkerHasEnlistedBelongsToThatTransaction`, under both managers, which failed without the fix.
 
 The promises:
 

@@ -55,6 +55,11 @@ public abstract class ManagerAdapter {
     /** This thread's transaction, compared by identity. Null if it has none. */
     protected abstract Object getCurrentTransaction();
 
+    /** The transaction that is enlisting xid, as {@link #getCurrentTransaction} returns it on its own thread. */
+    protected Object findEnlistingTransaction(Xid xid) {
+        return getCurrentTransaction();
+    }
+
     /** For a result of {@link #getCurrentTransaction}, if the manager does not tell its resources of a suspension. */
     protected boolean isSuspended(Object transaction) {
         return false;

@@ -13,8 +13,12 @@ import java.util.List;
  * is accepted only while there has been one.
  */
 final class SessionBranches<B extends XaBranch> {
-    /** transaction is null unless an adapter reports it. */
-    private record Entry<B>(B branch, Object transaction, Thread enlistingThread) {
+    /**
+     * transaction is null unless an adapter reports it. isWorkerEnlistment is whether enlistingThread was outside it.
+     * wasSuspended is whether it had no thread then, as in an application that uses only the Transaction object.
+     */
+    private record Entry<B>(
+            B branch, Object transaction, Thread enlistingThread, boolean isWorkerEnlistment, boolean wasSuspended) {
     }
 
     private final List<Entry<B>> entries = new ArrayList<>(1);
@@ -29,7 +33,7 @@ final class SessionBranches<B extends XaBranch> {
         // A manager may roll a branch back without ending its associations.
         entries.removeIf(entry -> !entry.branch().isRegistered());
         for (Entry<B> entry : entries) {
-            Object transaction = getCurrentTransaction(xid);
+            Object transaction = findEnlistingTransaction(xid);
             if (transaction == null || entry.transaction() == null || entry.transaction() == transaction) {
                 refusedXid = entry.branch().getXid().equals(xid) ? refusedXid : xid;
                 return entry.branch();
@@ -43,7 +47,11 @@ final class SessionBranches<B extends XaBranch> {
         ByteString globalId = branch.getXid().message().getGlobalTransactionId();
         firstGlobalId = firstGlobalId == null ? globalId : firstGlobalId;
         isReused |= !globalId.equals(firstGlobalId);
-        entries.add(new Entry<>(branch, getCurrentTransaction(branch.getXid()), Thread.currentThread()));
+        ManagerAdapter adapter = ManagerAdapter.findAdapter(branch.getXid());
+        Object transaction = adapter == null ? null : adapter.findEnlistingTransaction(branch.getXid());
+        boolean isWorkerEnlistment = transaction != null && transaction != adapter.getCurrentTransaction();
+        entries.add(new Entry<>(branch, transaction, Thread.currentThread(), isWorkerEnlistment,
+                isWorkerEnlistment && adapter.isSuspended(transaction)));
     }
 
     /** Returns null if the session is not associated with xid. */
@@ -78,12 +86,13 @@ final class SessionBranches<B extends XaBranch> {
             return isEnlistingThread || !isReused;
         }
         Object transaction = adapter == null ? null : adapter.getCurrentTransaction();
-        return transaction == entry.transaction() || transaction == null && !isEnlistingThread && !isReused
-                && adapter != null && !adapter.isSuspended(entry.transaction());
+        boolean isWorker = isEnlistingThread ? entry.isWorkerEnlistment() : !isReused;
+        return transaction == entry.transaction() || transaction == null && isWorker && adapter != null
+                && (entry.wasSuspended() || !adapter.isSuspended(entry.transaction()));
     }
 
-    private static Object getCurrentTransaction(XalogXid xid) {
+    private static Object findEnlistingTransaction(XalogXid xid) {
         ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
-        return adapter == null ? null : adapter.getCurrentTransaction();
+        return adapter == null ? null : adapter.findEnlistingTransaction(xid);
     }
 }

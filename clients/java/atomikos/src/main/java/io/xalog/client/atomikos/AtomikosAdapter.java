@@ -53,6 +53,25 @@ final class AtomikosAdapter extends ManagerAdapter {
         return manager == null ? null : manager.getCompositeTransaction();
     }
 
+    /** A subtransaction may share a branch with its parent. The lookup by ID would block during a shutdown. */
+    @Override
+    protected CompositeTransaction findEnlistingTransaction(Xid xid) {
+        CompositeTransaction transaction = getCurrentTransaction();
+        CompositeTransactionManager manager = Configuration.getCompositeTransactionManager();
+        if (manager == null || transaction != null
+                && (!transaction.isRoot() || new AtomikosTransaction(transaction).hasBranch(xid))) {
+            return transaction;
+        }
+        CompositeTransaction owner = manager.getCompositeTransaction(getTransactionId(xid));
+        return owner == null ? transaction : owner;
+    }
+
+    /** Atomikos tells its resources only of a transaction's first suspension. */
+    @Override
+    protected boolean isSuspended(Object transaction) {
+        return ObservedTransactionManager.isSuspended(transaction);
+    }
+
     @Override
     protected ManagedTransaction findManagedTransaction() {
         CompositeTransaction transaction = getCurrentTransaction();

@@ -7,6 +7,7 @@ import com.atomikos.icatch.Propagation;
 import com.atomikos.icatch.SysException;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.TransactionManagerImp;
+import com.google.common.collect.MapMaker;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.transaction.xa.XAException;
@@ -14,6 +15,13 @@ import javax.transaction.xa.XAException;
 /** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
 record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener, ShutdownCheck shutdownCheck,
         CoordinatorObserver observer) implements CompositeTransactionManager {
+    /** By transaction, the number of suspensions minus that of resumptions. A second thread may resume one. */
+    private static final Map<Object, Integer> SUSPENSION_COUNTS = new MapMaker().weakKeys().makeMap();
+
+    static boolean isSuspended(Object transaction) {
+        return SUSPENSION_COUNTS.getOrDefault(transaction, 0) > 0;
+    }
+
     /** Wraps the manager of this run of Atomikos, whether or not its JTA plugin has been initialized yet. */
     static void installListener(CoordinatorObserver observer, Runnable listener) {
         CompositeTransactionManager observed = new ObservedTransactionManager(
@@ -42,6 +50,7 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
     @Override
     public void resume(CompositeTransaction transaction) {
         manager.resume(transaction);
+        SUSPENSION_COUNTS.merge(transaction, -1, Integer::sum);
         listener.run();
     }
 
@@ -50,6 +59,7 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
         CompositeTransaction transaction = manager.getCompositeTransaction();
         if (transaction != null) {
             checkSuspension(transaction);
+            SUSPENSION_COUNTS.merge(transaction, 1, Integer::sum);
         }
         return manager.suspend();
     }

@@ -286,10 +286,46 @@ abstract class TransactionManagerTest {
     }
 
     @Test
-    void noThreadCanUseTheSessionOfASuspendedTransaction() throws Exception {
+    void sessionThatAWorkerHasEnlistedBelongsToThatTransaction() throws Exception {
+        XalogSession session = clients.get(0).createSession();
+        for (int index = 0; index < 2; index++) {
+            manager.begin();
+            Transaction transaction = manager.getTransaction();
+            try {
+                callOnNewThread(() -> {
+                    assertTrue(transaction.enlistResource(session.getXAResource()));
+                    session.add(key, 1);
+                    return null;
+                });
+                session.add(key, 10);
+                callOnNewThread(() -> {
+                    manager.begin();
+                    try {
+                        assertThrows(IllegalStateException.class, () -> session.add(key, 100));
+                    } finally {
+                        manager.rollback();
+                    }
+                    return null;
+                });
+            } finally {
+                manager.commit();
+            }
+        }
+        assertEquals(List.of(22L, 0L), readCounters(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void noThreadCanUseTheSessionOfASuspendedTransaction(int earlierSuspensionCount) throws Exception {
         manager.begin();
         XalogSession session = enlistSession(0);
-        session.add(key, 1);
+        for (int index = 0; index < earlierSuspensionCount; index++) {
+            manager.resume(manager.suspend());
+        }
+        callOnNewThread(() -> {
+            session.add(key, 1);
+            return null;
+        });
         Transaction transaction = manager.suspend();
         try {
             callOnNewThread(() -> assertThrows(IllegalStateException.class, () -> session.add(key, 10)));

@@ -1,8 +1,10 @@
 package io.xalog.client.narayana;
 
+import com.arjuna.ats.arjuna.coordinator.ActionManager;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.internal.arjuna.thread.ThreadActionData;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.subordinate.SubordinateAtomicAction;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter.Vote;
 import com.arjuna.ats.jta.xa.XATxConverter;
@@ -76,6 +78,15 @@ final class NarayanaAdapter extends ManagerAdapter {
     @Override
     protected Object getCurrentTransaction() {
         return BasicAction.Current();
+    }
+
+    /** The XIDs of a subordinate transaction name its parent. */
+    @Override
+    protected Object findEnlistingTransaction(Xid xid) {
+        BasicAction action = BasicAction.Current();
+        BasicAction owner = action instanceof SubordinateAtomicAction ? null
+                : ActionManager.manager().get(new XidImple(xid).getTransactionUid());
+        return owner == null ? action : owner;
     }
 
     @Override

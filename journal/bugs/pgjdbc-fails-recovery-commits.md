@@ -1,12 +1,9 @@
 # pgjdbc 42.7.11 fails recovery's commits with `autoCommit=false`
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: none
 
 - **Found by:** a model that read the manual and the journal of 0.3.0.
 - **Symptom:** On a recovery connection that the application registers itself, [the scan opens a transaction](narayana-auto-commit-off-blocks-recovery.md), and the commit then fails. The branches keep their locks while scans repeat it.
-- **Fixed so far:** With `AgroalIntegration`, where it was observed, each recovery call has its own connection. `ResourceSafetyTest.firstRecoveryScanCommitsWithoutAutoCommit` also passed in one run with pgjdbc 42.7.11.
-- **Left to try:** Ending the scan's transaction on the application's connection. Narayana calls that resource directly.
-- **Workaround:** Enable `autoCommit` there, or use 42.7.15.
-- **Test:** None for the rest, because the project builds with 42.7.15.
+- **Fix:** With `AgroalIntegration`, where it was observed, each recovery call has its own connection. [Any other resource is wrapped](silent-postgresql-blocks-other-pools.md), and a scan rolls back the transaction that it has opened, if the connection had no transaction or branch before.
+- **Test:** In `ResourceSafetyTest`, `firstRecoveryScanCommitsWithoutAutoCommit`, and `registeredResourceCommitsAfterItsScanHasOpenedATransaction`, which failed without the fix. The project builds with 42.7.15, so that test's resource opens the transaction itself.

@@ -1,13 +1,13 @@
-# Outside Agroal, an XA call on a silent PostgreSQL server has no timeout
+# A commit that Atomikos repeats on a silent PostgreSQL server has no timeout
 
 Status: open
 Rank: 3
 Scripts: none
 
 - **Found by:** a model, while fixing [it for Agroal](silent-postgresql-failover-stops-recovery.md).
-- **Symptom:** By reading: on a resource that the application itself registers for Narayana's recovery, a scan or a repeated commit waits until TCP gives up. So does a commit that Atomikos's coordinator repeats after a heuristic state. Nothing is lost.
+- **Symptom:** By reading: a commit that Atomikos's coordinator repeats after a heuristic state waits until TCP gives up. Nothing is lost.
 - **Fixed so far:** In a transaction with xalog, the prepare, commit and rollback of every PostgreSQL connection have the timeout of 20 s, under both managers, and so do Atomikos's scans. It ends before the connection's next use. The cost is that of Agroal: a slower call fails.
-- **Cause:** Narayana calls a registered resource directly, and Atomikos's pool may have lent the connection again.
-- **Left to try:** Wrapping the helpers in Narayana's `XARecoveryModule`.
+- **Also fixed:** Narayana's scans get the application's own resources through `RegisteredHelpers`. Each call on one of PostgreSQL, and each request to a helper for its resources, runs on another thread and fails after 20 s. Later calls fail at once until it returns. A network timeout lost: pgjdbc then closes the connection, and a helper with a fixed resource would never recover again.
+- **Cause:** Atomikos's pool may have lent the connection again.
 - **Workaround:** Set `socketTimeout` in the JDBC URL.
-- **Test:** In `ResourceSafetyTest`, `xaCallOutsideAgroalHasATimeout`, which was the expected failure, `scanOfAtomikosHasATimeout` and `statementAfterACommitOutsideAgroalHasNoTimeout`. The rest is the expected failure `knownBugRegisteredRecoveryResourceHasNoTimeout`.
+- **Test:** In `ResourceSafetyTest`, `xaCallOutsideAgroalHasATimeout`, `scanOfAtomikosHasATimeout`, `statementAfterACommitOutsideAgroalHasNoTimeout` and `silentRegisteredResourceDoesNotBlockTheRecoveryOfAnother`. The last failed without its fix, and replaces an expected failure that read the network timeout.

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 
@@ -25,7 +26,7 @@ public final class PostgresBranches {
      */
     public static void checkNotAborted(XAResource resource) {
         if (!ManagerAdapter.isXalogResource(resource) && listConnections(resource).anyMatch(
-                connection -> callMethod(connection, "getTransactionState").toString().equals("FAILED"))) {
+                connection -> hasState(connection, "FAILED"))) {
             throw new IllegalStateException("an SQL error has aborted the transaction's PostgreSQL branch; to"
                     + " continue after an error, roll back to a savepoint or set autosave=always in the JDBC URL");
         }
@@ -125,6 +126,33 @@ public final class PostgresBranches {
                 statement.execute();
             }
         }
+    }
+
+    /**
+     * Calls recover, and ends any transaction that this opens on a connection that was not in use. pgjdbc 42.7.11
+     * leaves one without autoCommit, and then refuses to decide a branch.
+     */
+    public static Xid[] scanBranches(XAResource resource, int flags) throws XAException, SQLException {
+        List<Connection> idleConnections = !hasNoBranch(resource) ? List.of()
+                : listConnections(resource).filter(connection -> hasState(connection, "IDLE")).toList();
+        try {
+            return resource.recover(flags);
+        } finally {
+            for (Connection connection : idleConnections) {
+                if (hasNoBranch(resource) && !hasState(connection, "IDLE") && !connection.getAutoCommit()) {
+                    connection.rollback();
+                }
+            }
+        }
+    }
+
+    private static boolean hasState(Connection connection, String transactionState) {
+        return callMethod(connection, "getTransactionState").toString().equals(transactionState);
+    }
+
+    private static boolean hasNoBranch(XAResource resource) {
+        return listDriverResources(resource)
+                .allMatch(driver -> readField(driver, driver.getClass(), "currentXid") == null);
     }
 
     /** The ConnectionEventListeners, which identify a pool that enlists the driver's own resource. */

@@ -117,6 +117,13 @@ final class DatabaseProcess {
         if (steps.contains("wait-for-scan")) {
             others = List.of(new ScanReporter(source.getXAConnection()));
         }
+        if (steps.contains("register-blocked-resource")) {
+            others = List.of(new QueryingScanResource(source.getXAConnection(), "SELECT pg_advisory_xact_lock(1)"),
+                    source.getXAConnection().getXAResource());
+        }
+        if (steps.contains("register-without-auto-commit")) {
+            others = List.of(new QueryingScanResource(source.getXAConnection(), "SELECT 1"));
+        }
         manager = managerType.start(Path.of("log"), List.of(client), others);
         dbcpPool.setTransactionManager(manager);
         dbcpPool.setXaDataSourceInstance(source);
@@ -272,6 +279,7 @@ final class DatabaseProcess {
             case "use-batch-role" -> initialSql = "SET ROLE batch";
             case "block-first-login" -> providerClass = BlockedLoginDataSource.class;
             case "wait-for-scan" -> System.in.read();
+            case "register-blocked-resource", "register-without-auto-commit" -> { }
             case "report-status-and-wait" -> {
                 System.out.println("result " + transaction.getStatus());
                 System.in.read();

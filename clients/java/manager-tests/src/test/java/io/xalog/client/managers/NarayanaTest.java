@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
+import com.arjuna.ats.arjuna.recovery.RecoveryModule;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.xa.XidImple;
@@ -614,5 +615,28 @@ class NarayanaTest extends TransactionManagerTest {
         resumeNodes();
         commit.get();
         assertNotNull(thirdClient.get(key));
+    }
+
+    @Test
+    void recoveryContinuesAfterAnError() throws Exception {
+        AtomicInteger scanCount = new AtomicInteger();
+        RecoveryModule module = new RecoveryModule() {
+            @Override
+            public void periodicWorkFirstPass() {
+                if (scanCount.incrementAndGet() <= 2) {
+                    throw new OutOfMemoryError("injected");
+                }
+            }
+
+            @Override
+            public void periodicWorkSecondPass() {
+            }
+        };
+        RecoveryManager.manager().addModule(module);
+        try {
+            waitUntil("a scan follows the errors", () -> scanCount.get() > 2);
+        } finally {
+            RecoveryManager.manager().removeModule(module, false);
+        }
     }
 }

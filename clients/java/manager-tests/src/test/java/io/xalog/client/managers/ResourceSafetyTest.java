@@ -1,6 +1,5 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -264,10 +263,21 @@ class ResourceSafetyTest extends DatabaseFixture {
     }
 
     @Test
-    void knownBugRegisteredRecoveryResourceHasNoTimeout() throws Exception {
-        String timeoutMillis = runSteps("wait-for-scan");
-        assertTrue(timeoutMillis.matches("\\d+"), timeoutMillis);
-        expectFailure("silent-postgresql-blocks-other-pools", () -> assertEquals("20000", timeoutMillis));
+    void silentRegisteredResourceDoesNotBlockTheRecoveryOfAnother() throws Exception {
+        crashBetweenCommits();
+        try (Connection lockHolder = DriverManager.getConnection(postgres.getJdbcUrl())) {
+            lockHolder.createStatement().execute("SELECT pg_advisory_lock(1)");
+            runSteps("register-blocked-resource begin report-status-and-wait");
+            waitUntil("the scan is blocked", () -> queryCount("pg_locks WHERE NOT granted") == 1);
+            waitUntil("recovery commits the branch", () -> readCounters().equals(List.of(1L, 1L)));
+        }
+    }
+
+    @Test
+    void registeredResourceCommitsAfterItsScanHasOpenedATransaction() throws Exception {
+        crashBetweenCommits();
+        runSteps("register-without-auto-commit begin report-status-and-wait");
+        waitUntil("recovery commits the branch", () -> readCounters().equals(List.of(1L, 1L)));
     }
 
     @Test

@@ -52,21 +52,30 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
         int backoffSeconds = settings.getRecoveryBackoffPeriod();
         settings.setRecoveryBackoffPeriod(Math.min(backoffSeconds, FIRST_SCAN_BACKOFF_SECONDS));
         RecoveryManager manager = RecoveryManager.manager();
+        RecoveryScans scans = new RecoveryScans(manager);
+        scans.guardPeriodicThread();
         try {
             XARecoveryModule module = findRecoveryModule(manager);
+            RegisteredHelpers.installView(module);
             // It has them already, unless the application has replaced the list of filters since the store opened.
             XalogObjectStore.listOrphanFilters().forEach(module::addXAResourceOrphanFilter);
             helpers.forEach(module::addXAResourceRecoveryHelper);
         } finally {
             CountDownLatch scanEnd = new CountDownLatch(1);
             isStopping = false;
-            manager.scan(() -> {
+            Thread thread = new Thread(() -> {
+                scans.runScan();
                 scanEnd.countDown();
                 if (backoffSeconds > FIRST_SCAN_BACKOFF_SECONDS) {
                     settings.setRecoveryBackoffPeriod(backoffSeconds);
-                    repeatScan(manager);
+                    // For the resources that the application registered too late for the shortened scan.
+                    if (!isStopping) {
+                        scans.runScan();
+                    }
                 }
-            });
+            }, "xalog-first-recovery");
+            thread.setDaemon(true);
+            thread.start();
             firstScanEnd = scanEnd;
         }
     }
@@ -90,17 +99,6 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
         if (helper != null) {
             // Removing the helper would wait for a running scan.
             helper.resources = new XAResource[0];
-        }
-    }
-
-    /** For the resources that the application registered too late for the shortened scan. */
-    private static void repeatScan(RecoveryManager manager) {
-        try {
-            if (!isStopping) {
-                manager.scan();
-            }
-        } catch (IllegalStateException expected) {
-            // The application has terminated the recovery manager.
         }
     }
 

@@ -52,20 +52,19 @@ final class PoolLifecycle implements XAResourceRecoveryHelper {
         PoolLifecycle lifecycle = new PoolLifecycle(resources);
         RecoveryManager manager = RecoveryManager.manager();
         NarayanaRecoveryHelper.findRecoveryModule(manager).addXAResourceRecoveryHelper(lifecycle);
-        Thread thread = new Thread(() -> lifecycle.runFirstScan(manager), "xalog-pool-recovery");
+        RecoveryScans scans = new RecoveryScans(manager);
+        Thread thread = new Thread(() -> lifecycle.runFirstScan(scans), "xalog-pool-recovery");
         thread.setDaemon(true);
         thread.start();
         return lifecycle;
     }
 
     /** The first call may only join a scan that has begun without this pool. */
-    private void runFirstScan(RecoveryManager manager) {
+    private void runFirstScan(RecoveryScans scans) {
         try {
             for (int index = 0; index < 2 && hasEarlierRecords(); index++) {
-                manager.scan();
+                scans.runScan();
             }
-        } catch (IllegalStateException expected) {
-            // The application has terminated the recovery manager.
         } finally {
             hasScanned = true;
         }

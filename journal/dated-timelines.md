@@ -18,7 +18,7 @@ Each pair of runs differs only in the order of two events on machines that excha
 
 ## Rule
 
-A store also marks itself stale for a sibling that is dated after its own timeline, and not in the future. A single node on an undated timeline uses the start of its process. At first every single node did, so that a directory that was restored earlier and started later would serve, but [an abandoned one then served too](bugs/late-started-abandoned-restore-serves.md). A date in the future shows that the clocks differ, and the sibling is then listed as abandoned, so its client marks nothing later, [unless a group loses its leader before the next checkpoint](bugs/failover-forgets-refused-sibling.md).
+A store also marks itself stale for a sibling that is dated after its own timeline, and not in the future. A single node on an undated timeline uses the start of its process. At first every single node did, so that a directory that was restored earlier and started later would serve, but [an abandoned one then served too](bugs/late-started-abandoned-restore-serves.md). A date in the future shows that the clocks differ, and the sibling is then listed as abandoned, so its client marks nothing later, [also after a failover](bugs/failover-forgets-refused-sibling.md).
 
 The model in `timelines/ancestry.rs` checks this with clocks that are up to a day apart.
 

@@ -1,11 +1,11 @@
 # After a failover, a group marks itself stale for a sibling that it has listed as abandoned
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: dates/failover-forgets-refused-sibling
 
-- **Found by:** a model tester, on real processes. Release 0.3.0 never marked a group for a sibling. It is a regression of [the dated timelines](../dated-timelines.md).
-- **Symptom:** The abandoned restore's clock was ahead by more than the time between the restores. The current group refuses its client, and loses its leader. The client returns once that date has passed, and marks the group stale. `accept-data-loss` ends that and loses nothing.
+- **Found by:** a model tester, on real processes. It was a regression of [the dated timelines](../dated-timelines.md).
+- **Symptom:** The abandoned restore's clock was ahead by more than the time between the restores. The current group refused its client, and lost its leader. The client returned once that date had passed, and marked the group stale.
 - **Cause:** `record_sibling` writes only the leader's manifest, which followers get with the next checkpoint.
-- **Tried:** No fix was built. Logging the sibling as a row before the refusal should fix it, and extends the format. The group's mark stays, because without it [an abandoned group gives wrong answers](abandoned-group-restore-serves.md) with right clocks.
-- **Test:** The script, expected to fail.
+- **Fix:** A group's leader also logs the sibling as a row, and the refusal waits for that. The row has the form of another store's timeline, which release 0.3.0 accepts, so it needs no `finalize-upgrade`.
+- **Cost:** One record for each sibling, up to 256 on a timeline.
+- **Test:** `a_later_leader_refuses_only_the_client_of_a_sibling_that_its_predecessor_has_refused` in `end_to_end/fleet/timelines.rs`.

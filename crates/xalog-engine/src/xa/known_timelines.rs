@@ -4,7 +4,7 @@
 //! The node only stores them. `xalog_backup::plan_fleet_check` decides what they should be.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, Ordering},
 };
 
@@ -29,6 +29,11 @@ use crate::{
 /// The ID of the store's own timeline and a [`Row`] follow. The second byte is no outcome of a heuristic decision.
 pub const TIMELINE_KEY_PREFIX: [u8; 2] = [HEURISTIC_SPACE, u8::MAX - 2];
 const MAX_KNOWN_STORE_COUNT: usize = 10_000;
+/// A [`Row::Known`] whose store ID is this and a timeline's ID lists that timeline as an abandoned sibling. Release 0.3.0
+/// would refuse another variant, and takes this for an unrelated store.
+const SIBLING_PREFIX: [u8; 8] = *b"sibling:";
+/// Clients supply the IDs.
+const MAX_SIBLING_COUNT: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct OtherTimeline {
@@ -52,6 +57,7 @@ pub struct TimelineRows {
     phase: RestorePhase,
     /// Each with the sequence number of its row.
     known_timelines: BTreeMap<StoreId, (OtherTimeline, u64)>,
+    abandoned_sibling_ids: BTreeSet<u64>,
     /// Replaced rows and those of earlier timelines, which the next write deletes.
     obsolete_keys: Vec<Key>,
 }
@@ -76,6 +82,7 @@ impl TimelineRows {
             timeline_time_unix_ms: manifest.get_timeline_time(),
             phase,
             known_timelines,
+            abandoned_sibling_ids: BTreeSet::new(),
             obsolete_keys: Vec::new(),
         }
     }
@@ -109,6 +116,9 @@ impl TimelineRows {
 
     fn apply_row(&mut self, row: Row, sequence: u64) {
         match row {
+            Row::Known(StoreId(bytes), _) if bytes.starts_with(&SIBLING_PREFIX) => {
+                self.abandoned_sibling_ids.insert(u128::from_be_bytes(bytes) as u64);
+            }
             Row::Known(store_id, timeline) => {
                 self.known_timelines.insert(store_id, (timeline, sequence));
             }
@@ -229,6 +239,26 @@ impl KnownTimelines {
 
     pub fn get_status(&self) -> TimelineStatus {
         self.rows.lock().to_status()
+    }
+
+    pub(super) fn is_sibling_abandoned(&self, sibling_id: u64) -> bool {
+        self.rows.lock().abandoned_sibling_ids.contains(&sibling_id)
+    }
+
+    /// Logs the sibling for the group's later leaders, which may lack this one's manifest. If the limit is reached or the
+    /// volume is full, only that manifest lists it.
+    pub(super) fn log_abandoned_sibling(&self, writer: RecordWriter, sibling_id: u64) {
+        let mut shard = writer.state.branches.lock_each_shard().next().expect("there are shards");
+        let mut rows = self.rows.lock();
+        if !rows.abandoned_sibling_ids.contains(&sibling_id)
+            && rows.abandoned_sibling_ids.len() < MAX_SIBLING_COUNT
+            && writer.space.check_last_segment(writer.log).is_ok()
+        {
+            let bytes = [SIBLING_PREFIX, sibling_id.to_be_bytes()].concat();
+            let store_id = StoreId(bytes.try_into().expect("each half has 8 bytes"));
+            let row = Row::Known(store_id, OtherTimeline { id: 0, is_waived: false });
+            append_timeline_rows(writer, &mut shard, &mut rows, &[row]);
+        }
     }
 
     /// A store of a restored fleet takes no vote or one-phase commit until the others are known to match it.

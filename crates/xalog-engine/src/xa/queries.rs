@@ -170,6 +170,8 @@ impl Node {
                 );
                 let mut refusal = RequestError::new(ErrorCode::StaleStore, message);
                 refusal.error.is_loss_accepted = true;
+                // The reply waits for the sibling's row.
+                refusal.reveals_state = has_members;
                 return Err(refusal);
             }
             // Another copy has just confirmed this history. A single node has no such evidence: it may be
@@ -217,10 +219,18 @@ impl Node {
             start_time_unix_ms: self.known_timelines.start_time_unix_ms,
             current_time_unix_ms: self.log.get_directory().get_unix_time_ms(),
         };
-        let result = match self.log.get_manifest().find_sibling_state(timeline_ids, run) {
-            None | Some(SiblingState::Abandoned) => return Ok(()),
-            Some(SiblingState::NewlyAbandoned) => Ok(()),
-            Some(SiblingState::Conflicting) => {
+        let state = self.log.get_manifest().find_sibling_state(timeline_ids, run);
+        let Some((state, &sibling_id)) = state.zip(timeline_ids.last()) else { return Ok(()) };
+        if self.known_timelines.is_sibling_abandoned(sibling_id) {
+            return Ok(());
+        }
+        if has_members && state != SiblingState::Conflicting {
+            self.known_timelines.log_abandoned_sibling(self.get_writer(), sibling_id);
+        }
+        let result = match state {
+            SiblingState::Abandoned => return Ok(()),
+            SiblingState::NewlyAbandoned => Ok(()),
+            SiblingState::Conflicting => {
                 let reason = format!(
                     "{reason}, on another restore of this store; if this one is current, run \
                      `xalog accept-data-loss`, and otherwise start the other"

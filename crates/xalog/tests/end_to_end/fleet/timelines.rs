@@ -506,6 +506,31 @@ async fn the_current_restore_of_a_group_refuses_only_the_client_of_an_earlier_on
 }
 
 #[tokio::test]
+async fn a_later_leader_refuses_only_the_client_of_a_sibling_that_its_predecessor_has_refused() {
+    let (mut abandoned, mut group) = (Fleet::start(1, &[]).await, TestGroup::start().await);
+    let (backup_flag, path) = (abandoned.get_backup_flag(), abandoned.get_path("abandoned"));
+    run_xalog(&["backup", &backup_flag, "--endpoint", &group.get_endpoint()]).assert_success();
+    let library_path =
+        &*build_preload_library("clock_offset", &abandoned.get_path("")).display().to_string().leak();
+    let output = std::process::Command::new(EXECUTABLE)
+        .envs([("LD_PRELOAD", library_path), ("CLOCK_OFFSET_S", "3600")])
+        .args(["restore", "--accept-data-loss", &backup_flag, "--data-directory", path.to_str().unwrap()])
+        .output();
+    CommandResult::from(output.unwrap()).assert_success();
+    abandoned.serve_directory(0, "abandoned").await;
+    let request = commit_on_restore(&abandoned, "abandoned").await;
+    // For this member, the sibling's time has passed.
+    group.members[2].variables = vec![("LD_PRELOAD", library_path), ("CLOCK_OFFSET_S", "7200")];
+    restore_group(&mut group, &[&backup_flag]).await;
+    for leader_index in [0, 2] {
+        group.transfer_leadership(leader_index).await;
+        let result = group.connect_to_leader().await.get_store_info(request.clone()).await;
+        assert!(assert_refused(result, ErrorCode::StaleStore).is_loss_accepted, "member {leader_index}");
+    }
+    try_put(&group.connect_to_leader().await, "key", "value").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_store_that_is_not_restored_needs_a_waiver_whenever_it_has_accepted_a_loss() {
     let mut fleet = Fleet::start(2, &[]).await;
     fleet.back_up().assert_success();

@@ -2,6 +2,7 @@
 
 use xalog_log::SegmentId;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
+use xalog_replication::protocol::Link;
 
 use super::*;
 
@@ -219,4 +220,25 @@ fn newer_disk_keeps_its_tail_until_it_has_space_to_save_it() {
             assert!(has_acknowledged_row(&disk, "discarded"), "seed {}", fixture.seed);
         });
     }
+}
+
+/// Release 0.3.0 sends this request. No offer has its token, which is checked afterwards.
+#[test]
+fn discard_without_a_history_is_refused_for_a_copy_that_ends_in_an_earlier_epoch() {
+    run_schedule(async |mut fixture| {
+        fixture.network.0.lock().is_call_lost = |address, request| {
+            address == format_address(REMOVED_INDEX) && !matches!(request, Request::Control(_))
+        };
+        fixture.run_command(ControlRequest::TransferLeadership(format_address(RETAINED_INDEX))).await;
+        fixture.commit_on_leader("row").await;
+        sleep(Duration::from_secs(1)).await;
+        for (index, expected_text) in
+            [(REMOVED_INDEX, "release 0.3.0"), (LEADER_INDEX, "the copy has changed")]
+        {
+            let link =
+                Link::new(fixture.processes[index].create_peer(), fixture.get_report(index).promised_epoch);
+            let error = link.call(Request::DiscardCopy { token: 0, file_set: None }).await.unwrap_err();
+            assert!(error.to_string().contains(expected_text), "seed {}: {error}", fixture.seed);
+        }
+    });
 }

@@ -315,6 +315,13 @@ impl XidClaims {
         let Some(series) = get_series(id) else { return Ownership::Ownerless };
         let table = self.read_table();
         let claim = table.claims.get(series).filter(|claim| claim.sequence < sequence_bound);
+        // The first claimant is the owner of a vote without one, and may decide it even if it is revoked.
+        let first_subject = claim.and_then(|claim| claim.former_subjects.first());
+        if sequence_bound < u64::MAX
+            && first_subject.is_some_and(|subject| permissions.find_ownership(subject) == Ownership::Own)
+        {
+            return Ownership::Own;
+        }
         claim.map_or(Ownership::Ownerless, |claim| permissions.find_ownership(&claim.subject))
     }
 

@@ -13,6 +13,7 @@ Only subjects mean the same on every store, and the manual of 0.3.0 already asks
 | Equal lists | Different names, a rename, and any later move or revocation |
 | Each the other owner's entry | Different names, with further subjects on one store |
 | One name, and one has the other owner's entry | A subject that was added or removed between the two |
+| One name, and each an entry that the other owner matches | Different entries for the same certificates |
 
 A node also joins them if its current rules do. Names and `write` lists still tell a store which of its own applications succeeds a revoked subject.
 
@@ -21,7 +22,7 @@ A node also joins them if its current rules do. Names and `write` lists still te
 | An `id` in the rules | A file without it keeps both errors, and one copied from a template repeats it like a name |
 | A common entry alone | A subject that moves would join its two applications |
 | One name and any common entry | A third subject [joined two applications](bugs/common-entry-joins-equal-names.md) |
-| The other's subject matches an entry | A wide entry such as `{ O = "Acme" }` also matches the subjects of earlier applications |
+| The other's subject matches an entry, in one direction or under another name | A wide entry such as `{ O = "Acme" }` also matches the subjects of earlier applications |
 | One checksum of the list | A claim from before a subject was added would not match that subject's vote |
 
 ## Cost

@@ -1,13 +1,15 @@
-# Stores that group the same certificates with different entries block a restore
+# Stores that group the same certificates with different entries and names block a restore
 
 Status: open
 Rank: 4
 Scripts: subjects/different-entries-separate-one-application
 
 - **Found by:** a model tester, on real processes. No release has it.
-- **Symptom:** One store lists an application's certificates by their `OU`, and another by their common names. If a manager uses one certificate for each store, `xalog transaction` and restores leave its half-committed booking to an operator. A fleet backup now [decides it](backup-across-applications-needs-decisions.md) if the manager finishes meanwhile.
+- **Symptom:** One store lists an application's certificates by their `OU`, and another by their common names, under another name of the application. If a manager uses one certificate for each store, `xalog transaction` and restores leave its half-committed booking to an operator. A fleet backup now [decides it](backup-across-applications-needs-decisions.md) if the manager finishes meanwhile.
 - **Cause:** An owner [logs checksums of its application's entries](../application-identity.md), and the tools have no rules with which to match certificates.
 - **Tried:** Comparing names, which [splits bookings](equal-names-without-a-common-subject.md) and is worse than this refusal.
-- **Left to try:** Comparing the checksums with those of each subset of the other owner's attributes. A wide entry would also match the subjects of earlier applications, and `GetTransaction` has a subject only as text.
-- **Workaround:** Give an application the same entries on every store.
-- **Test:** `different_entries_for_the_same_certificates_are_one_application` in `crates/xalog-access/src/owner.rs` is expected to fail.
+- **Done:** Under one name, two owners are one application if each subject matches an entry of the other's. A node reports the checksums of the subsets of an owner's attributes for that. With one file on both stores, that joins no two applications, because the later one's subject matches no entry of the earlier.
+- **Why the names must be equal:** Take a store that lists both certificates under `b` by their `OU`. Take another that lists one of them under an earlier application, to which it has moved. Both log the same labels for the other certificate, and only the first may be joined with a store that lists both by name.
+- **Left to try:** Logging the entries of the earlier applications too.
+- **Workaround:** Give an application the same name or the same entries on every store.
+- **Test:** `different_entries_under_different_names_are_one_application` in `crates/xalog-access/src/owner.rs` is expected to fail. `different_entries_for_the_same_certificates_are_one_application` checks the rest.

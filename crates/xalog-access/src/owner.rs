@@ -154,17 +154,44 @@ mod tests {
         }
     }
 
+    /// Whether "a1" and "a2", which both have the unit "a", are one application, each under its own `rules`.
+    fn is_same_under_rules(rules: [&str; 2]) -> bool {
+        let [first, second] = [(rules[0], "a1"), (rules[1], "a2")].map(|(rules, name)| {
+            let rules = RuleSet::parse(format!("application = [{rules}]").as_bytes()).unwrap();
+            let subject = Subject::from_attributes([("CN", name), ("OU", "a")]);
+            Permissions::new(rules.into(), subject.into()).get_labeled_subject().decode_application().unwrap()
+        });
+        assert_eq!(first.is_same_application(&second), second.is_same_application(&first));
+        first.is_same_application(&second)
+    }
+
+    const NAME_RULES: &str = "{ name = 'a', subjects = [{ CN = 'a1' }, { CN = 'a2' }] }";
+
+    #[test]
+    fn different_entries_for_the_same_certificates_are_one_application() {
+        let unit_rules = "{ name = 'a', subjects = [{ OU = 'a' }] }";
+        assert!(is_same_under_rules([unit_rules, NAME_RULES]));
+        assert!(is_same_under_rules([
+            unit_rules,
+            "{ name = 'a', subjects = [{ CN = 'a1', OU = 'a' }, { CN = 'a2' }] }"
+        ]));
+        assert!(!is_same_under_rules([unit_rules, "{ name = 'a', subjects = [{ CN = 'a2' }] }"]));
+    }
+
+    #[test]
+    fn wide_entry_does_not_join_the_subject_of_an_earlier_application() {
+        let rules = "{ name = 'a', subjects = [{ CN = 'a2' }] }, { name = 'b', subjects = [{ OU = 'a' }] }";
+        assert!(!is_same_under_rules([rules, rules]));
+        // "a1" has moved to "b" since the other vote.
+        assert!(!is_same_under_rules([rules, NAME_RULES]));
+    }
+
     /// An open bug: see `journal/bugs/different-entries-separate-one-application.md`.
     #[test]
     #[should_panic(expected = "different entries have separated one application")]
-    fn different_entries_for_the_same_certificates_are_one_application() {
-        let unit_rules =
-            RuleSet::parse(b"application = [{ name = 'a', subjects = [{ OU = 'a' }] }]").unwrap();
-        let [first, second] = [(unit_rules.into(), "a1"), (parse_rules(RULES), "a2")].map(|(rules, name)| {
-            let subject = Subject::from_attributes([("CN", name), ("OU", "a")]);
-            Permissions::new(rules, subject.into()).get_labeled_subject().decode_application().unwrap()
-        });
-        assert!(first.is_same_application(&second), "different entries have separated one application");
+    fn different_entries_under_different_names_are_one_application() {
+        let is_same = is_same_under_rules(["{ name = 'b', subjects = [{ OU = 'a' }] }", NAME_RULES]);
+        assert!(is_same, "different entries have separated one application");
     }
 
     #[test]

@@ -160,6 +160,7 @@ impl Application {
             name: self.name.clone(),
             subject_checksums: self.subject_checksums.clone(),
             owner_checksum: pattern.unwrap_or(owner).compute_checksum(),
+            matching_checksums: owner.list_matching_checksums(),
         }
     }
 }

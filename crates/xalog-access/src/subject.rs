@@ -14,6 +14,8 @@ const APPLICATION_NAME_LABEL: &str = "application";
 /// `owner_checksum` and then `subject_checksums` of an [`ApplicationIdentity`], in hexadecimal.
 const SUBJECT_CHECKSUMS_LABEL: &str = "subjects";
 const WRITE_CHECKSUM_LABEL: &str = "write";
+/// Every subset of a subject with one attribute of each name.
+const MAX_MATCHING_CHECKSUM_COUNT: usize = (1 << ATTRIBUTE_NAMES.len()) - 1;
 const MAX_LABEL_LENGTH: usize = 256;
 /// A certificate with this attribute has a role, so no application has this subject.
 const ROLE_ATTRIBUTE: (&str, &str) = ("OU", "xalog-operator");
@@ -53,7 +55,7 @@ impl Subject {
 
     /// Adds no label if the application's name is too long for an index key.
     pub(crate) fn with_labels(mut self, identity: ApplicationIdentity, write_checksum: Option<&str>) -> Self {
-        let ApplicationIdentity { name, subject_checksums, owner_checksum } = identity;
+        let ApplicationIdentity { name, subject_checksums, owner_checksum, .. } = identity;
         if name.len() <= MAX_LABEL_LENGTH {
             let checksums = [owner_checksum].into_iter().chain(subject_checksums).flat_map(u32::to_be_bytes);
             self.0.push((APPLICATION_NAME_LABEL.into(), name));
@@ -72,7 +74,14 @@ impl Subject {
             name,
             owner_checksum,
             subject_checksums: checksums.take(ApplicationIdentity::MAX_SUBJECT_CHECKSUM_COUNT).collect(),
+            matching_checksums: self.list_matching_checksums(),
         })
+    }
+
+    /// Those of the entries that this subject would match, the shortest first.
+    pub(crate) fn list_matching_checksums(&self) -> Vec<u32> {
+        let patterns = self.list_attributes().cloned().powerset().skip(1).take(MAX_MATCHING_CHECKSUM_COUNT);
+        patterns.map(|attributes| Self(attributes).compute_checksum()).collect()
     }
 
     /// Whether `other` is this subject, or was in this owner's application when the owner was logged.

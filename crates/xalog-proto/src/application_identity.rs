@@ -15,6 +15,9 @@ impl ApplicationIdentity {
 
     /// A name is local to one store's rules, so it never suffices. Nor does a common subject, which may have moved from
     /// one application to the other. Both together suffice only if that subject is one of the two owners.
+    ///
+    /// Different entries can match the same certificates. A wide entry also matches the subjects of earlier applications,
+    /// so a match must be mutual, and under one name. With one file on both stores, no two applications have either.
     pub fn is_same_application(&self, other: &Self) -> bool {
         let lists_owner_of =
             |first: &Self, second: &Self| first.subject_checksums.contains(&second.owner_checksum);
@@ -22,7 +25,11 @@ impl ApplicationIdentity {
             self.subject_checksums.iter().any(|checksum| other.subject_checksums.contains(checksum));
         let has_same_description = self.subject_checksums == other.subject_checksums
             || (self.name == other.name && (self.may_list_owner_of(other) || other.may_list_owner_of(self)));
+        let matches_owner_of = |first: &Self, second: &Self| {
+            first.subject_checksums.iter().any(|checksum| second.matching_checksums.contains(checksum))
+        };
         (has_common_subject && has_same_description)
+            || (self.name == other.name && matches_owner_of(self, other) && matches_owner_of(other, self))
             || (lists_owner_of(self, other) && lists_owner_of(other, self))
     }
 }

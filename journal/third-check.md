@@ -14,7 +14,7 @@ No run lost, split or repeated a booking within the [assumptions](../docs/guaran
 | After a failover, [a revoked application could not decide its JTA branches](bugs/revoked-jta-branch-stays-locked.md), and another application could | Review, then a test | Fixed in `199ba313` |
 | After an accepted loss, [another application's rollback got the branch's state](bugs/restored-store-shows-state-to-other-application.md) | A test of a restored backup | Fixed in `97621b35` |
 | [A removed member kept the sole voter from starting](bugs/removed-peer-blocks-sole-voter.md) | The group simulation | Fixed in `0df666d6` |
-| [Deleted claims count as live](bugs/deleted-claims-count-as-live.md) | The engine's tests under access rules | Open; it costs only space |
+| [Deleted claims count as live](bugs/deleted-claims-count-as-live.md) | The engine's tests under access rules | Fixed |
 | `recordcheck` no longer compiled, because `go_package` renamed its generated package | Its build | Fixed in `6f27e52b` |
 
 ## Runs

@@ -114,6 +114,25 @@ impl Permissions {
         ownership
     }
 
+    /// Each application has one share of a store's limits, and all operators and peers have one.
+    pub fn get_share_count(&self) -> usize {
+        self.rules.applications.len() + 1
+    }
+
+    /// Whether the caller may use more of a resource although `limit` is reached, because others have taken its share.
+    /// `uses` has each user and its amount. Changes of the rules and large amounts cannot multiply the limit, because no
+    /// share counts from twice the limit on.
+    pub fn has_unused_share<'a>(&self, limit: usize, uses: impl Iterator<Item = (&'a Self, usize)>) -> bool {
+        let (mut total_amount, mut own_amount) = (0, 0);
+        for (user, amount) in uses {
+            total_amount += amount;
+            if self.find_ownership(&user.labeled_subject) == Ownership::Own {
+                own_amount += amount;
+            }
+        }
+        total_amount < 2 * limit && own_amount < (limit / self.get_share_count()).max(1)
+    }
+
     /// Whether the caller's version of the rules lets the branches of both owners form one transaction. `local` is one
     /// that this store has recorded.
     pub fn is_same_owner(&self, remote: &Subject, local: &Subject) -> bool {

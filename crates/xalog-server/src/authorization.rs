@@ -69,7 +69,7 @@ impl Authorizer {
         self.permission_cache.clone()
     }
 
-    fn get_permissions(&self) -> Option<Arc<Permissions>> {
+    pub fn get_permissions(&self) -> Option<Arc<Permissions>> {
         self.permission_cache.as_deref().map(PermissionCache::get_permissions)
     }
 

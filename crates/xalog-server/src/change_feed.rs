@@ -1,15 +1,17 @@
 //! The `ChangeFeed` service. HTTP/2 flow control paces each stream, which reads a page only once the last has been sent.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use axum::{
     extract::{Request, State},
     response::Response,
 };
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use prost::{Message, bytes::Bytes};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tonic::metadata::MetadataMap;
+use xalog_access::Permissions;
 use xalog_engine::{Environment, FeedPosition, StoreId};
 use xalog_history::{BatchStream, ChangeDecoder};
 use xalog_proto::{Error, ErrorCode, SubscribeRequest, SubscribeResponse};
@@ -31,8 +33,11 @@ const MAX_KEY_PREFIX_LENGTH: usize = 64 << 10;
 /// The most threads, and the most large commits, that the reads of all subscriptions take together.
 const MAX_READ_COUNT: usize = 2;
 
+/// Counts as a subscription of its caller until it is dropped. There is no caller without access rules.
+struct SubscriptionPermit(Option<Arc<Permissions>>);
+
 pub(crate) struct FeedLimits {
-    subscriptions: Arc<Semaphore>,
+    subscriptions: Mutex<Vec<Weak<SubscriptionPermit>>>,
     large_pages: LargePageBudget,
     reads: Semaphore,
 }
@@ -40,16 +45,39 @@ pub(crate) struct FeedLimits {
 impl Default for FeedLimits {
     fn default() -> Self {
         Self {
-            subscriptions: Semaphore::new(MAX_SUBSCRIPTION_COUNT).into(),
+            subscriptions: Mutex::default(),
             large_pages: LargePageBudget::default(),
             reads: Semaphore::new(MAX_READ_COUNT),
         }
     }
 }
 
+impl FeedLimits {
+    fn count_subscriptions(&self) -> usize {
+        self.subscriptions.lock().iter().filter(|permit| permit.strong_count() > 0).count()
+    }
+
+    fn admit_subscription(&self, caller: Option<Arc<Permissions>>) -> Result<Arc<SubscriptionPermit>, Error> {
+        let mut subscriptions = self.subscriptions.lock();
+        subscriptions.retain(|permit| permit.strong_count() > 0);
+        let has_unused_share = |caller: &Permissions| {
+            let permits = Vec::from_iter(subscriptions.iter().filter_map(Weak::upgrade));
+            let uses = permits.iter().filter_map(|permit| Some((permit.0.as_deref()?, 1)));
+            caller.has_unused_share(MAX_SUBSCRIPTION_COUNT, uses)
+        };
+        if subscriptions.len() >= MAX_SUBSCRIPTION_COUNT && !caller.as_deref().is_some_and(has_unused_share) {
+            let message = format!("this member has its limit of {MAX_SUBSCRIPTION_COUNT} subscriptions");
+            return Err(create_error(ErrorCode::Overloaded, message));
+        }
+        let permit = Arc::new(SubscriptionPermit(caller));
+        subscriptions.push(Arc::downgrade(&permit));
+        Ok(permit)
+    }
+}
+
 pub(crate) fn list_feed_metrics(node: &ServerState) -> Vec<Metric> {
     list_metrics! {
-        subscriptions = MAX_SUBSCRIPTION_COUNT - node.feed_limits.subscriptions.available_permits(), "Open streams of the change feed";
+        subscriptions = node.feed_limits.count_subscriptions(), "Open streams of the change feed";
         history_bytes = node.member.get_history_bytes(), "Cleaned segments that are kept for the change feed";
     }
 }
@@ -68,7 +96,7 @@ struct Subscription {
     has_caught_up: bool,
     /// For the last response, until the connection asks for the next.
     page_reservation: Option<Arc<PageReservation>>,
-    _permit: OwnedSemaphorePermit,
+    _permit: Arc<SubscriptionPermit>,
 }
 
 type ChangeStream = BatchStream<ChangeDecoder>;
@@ -93,12 +121,7 @@ impl Subscription {
         let position = (!position.is_empty()).then(|| position.parse::<FeedPosition>()).transpose();
         let position =
             position.map_err(|error| create_error(ErrorCode::InvalidArgument, error.to_string()))?;
-        let _permit = node.feed_limits.subscriptions.clone().try_acquire_owned().map_err(|_| {
-            create_error(
-                ErrorCode::Overloaded,
-                format!("this member has its limit of {MAX_SUBSCRIPTION_COUNT} subscriptions"),
-            )
-        })?;
+        let _permit = node.feed_limits.admit_subscription(authorizer.get_permissions())?;
         let stream = ChangeDecoder::open_stream(
             Environment::from_os(),
             node.member.clone(),

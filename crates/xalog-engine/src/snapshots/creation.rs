@@ -144,13 +144,13 @@ impl Node {
         if store_count > 1 {
             self.known_timelines.check_restore_confirmed(&self.log)?;
             // Otherwise the other stores would hold commits in vain.
-            self.snapshots.hold_budget.check_debt()?;
+            self.snapshots.hold_budget.check_debt(permissions)?;
         }
         let snapshot_id = self.environment.scheduler.generate_random().max(1);
         // Scans sort the memtable's keys, and the writes in doubt get a tree.
         let memory_bytes =
             2 * (self.state.index.get_memtable_bytes() + self.admission.get_prepared_bytes() as usize);
-        self.snapshots.add_lease(snapshot_id, &request, memory_bytes)?;
+        self.snapshots.add_lease(snapshot_id, &request, memory_bytes, permissions)?;
         let mut parameters = Parameters {
             exact_range,
             store_count,
@@ -318,7 +318,8 @@ impl Node {
         let run_action = async {
             let (step, content) = match previous_step {
                 Step::Created => {
-                    let start_hold = || self.snapshots.hold_budget.start_hold(&self.commit_holds);
+                    let start_hold =
+                        || self.snapshots.hold_budget.start_hold(&self.commit_holds, permissions);
                     (
                         Step::Holding((parameters.store_count > 1).then(start_hold).transpose()?),
                         Content::Holding,

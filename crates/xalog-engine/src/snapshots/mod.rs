@@ -26,13 +26,14 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::{Instant, timeout},
 };
+use xalog_access::Permissions;
 use xalog_index::Index;
 use xalog_proto::{CreateSnapshotRequest, ErrorCode};
 
 use self::{
     hold_budget::HoldBudget, marks::MarkTable, message_budget::MessageBudget, rows::Snapshot, stage::Stage,
 };
-use crate::request_error::RequestError;
+use crate::{request_error::RequestError, xa::authorization::CallerPermissions};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
@@ -51,6 +52,7 @@ const MAX_SCAN_COUNT: usize = 4;
 const SCAN_ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Lease {
+    creator: Option<Arc<Permissions>>,
     timeout: Duration,
     creation_time: Instant,
     last_use_time: Instant,
@@ -102,6 +104,16 @@ impl Leases {
     }
 }
 
+/// Whether `creator` has its share left of each limit that `leases` have reached.
+fn has_unused_shares(leases: &BTreeMap<u64, Lease>, creator: &Permissions) -> bool {
+    let has_room = |limit, measure_lease: fn(&Lease) -> usize| {
+        let uses =
+            leases.values().filter_map(|lease| Some((lease.creator.as_deref()?, measure_lease(lease))));
+        leases.values().map(measure_lease).sum::<usize>() < limit || creator.has_unused_share(limit, uses)
+    };
+    has_room(MAX_SNAPSHOT_COUNT, |_| 1) && has_room(MAX_MEMORY_BYTES, |lease| lease.memory_bytes)
+}
+
 pub fn refuse_expired(snapshot_id: u64, reason: &str) -> RequestError {
     let message = format!("snapshot {snapshot_id:016x} has expired: {reason}");
     RequestError { reveals_state: false, ..RequestError::new(ErrorCode::SnapshotExpired, message) }
@@ -143,6 +155,7 @@ impl SnapshotTable {
         snapshot_id: u64,
         request: &CreateSnapshotRequest,
         memory_bytes: usize,
+        creator: CallerPermissions,
     ) -> Result<(), RequestError> {
         // Their memory is freed after the mutex.
         let mut evicted_leases = Vec::new();
@@ -155,6 +168,9 @@ impl SnapshotTable {
             }
             let candidates = leases.iter().filter(|(_, lease)| lease.can_be_evicted());
             let Some((&evicted_id, lease)) = candidates.min_by_key(|(_, lease)| lease.last_use_time) else {
+                if creator.is_some_and(|creator| has_unused_shares(leases, creator)) {
+                    break;
+                }
                 let message = format!(
                     "{} snapshots take {used_bytes} bytes of memory, and the limits are {MAX_SNAPSHOT_COUNT} and \
                      {MAX_MEMORY_BYTES}; release each snapshot after its last read",
@@ -174,6 +190,7 @@ impl SnapshotTable {
         };
         let now = Instant::now();
         let lease = Lease {
+            creator: creator.cloned(),
             timeout,
             creation_time: now,
             last_use_time: now,

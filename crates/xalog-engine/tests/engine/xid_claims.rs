@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use xalog_access::{Permissions, RuleSet, Subject};
 use xalog_engine::{EngineOptions, RequestOrigin};
 use xalog_proto::{
-    BranchState, CommitRequest, Completion, ErrorCode, ExecuteRequest, GetBranchRequest, GetStoreInfoRequest,
-    ORDERED_FORMAT_ID, ReadRequest, ReleaseOutcomesRequest, Request, Response, Xid,
+    AdvanceSnapshotRequest, BranchState, CommitRequest, Completion, CreateSnapshotRequest, ErrorCode,
+    ExecuteRequest, GetBranchRequest, GetStoreInfoRequest, ORDERED_FORMAT_ID, ReadRequest,
+    ReleaseOutcomesRequest, Request, Response, Xid,
 };
 
 use crate::support::*;
@@ -244,16 +245,100 @@ async fn claim_covers_a_vote_without_an_owner_after_handovers_and_restarts() {
     assert_eq!(send_request(&node, "a", commit).await, None);
 }
 
-/// An open bug: see `journal/bugs/snapshot-holds-delay-other-applications.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another application has taken every snapshot")]
 async fn snapshots_of_another_application_leave_room_for_one() {
     let (node, request) =
         (TestNode::create(get_small_options()), Request::CreateSnapshot(Default::default()));
-    for _ in 0..64 {
-        send_request(&node, "b", request.clone()).await;
+    // Two applications and the operators have 21 each.
+    for (name, expected_count) in [("b", 64), ("a", 21)] {
+        for index in 0..=expected_count {
+            let expected = (index == expected_count).then_some(ErrorCode::Overloaded);
+            assert_eq!(
+                send_request(&node, name, request.clone()).await,
+                expected,
+                "snapshot {index} of {name}"
+            );
+        }
     }
-    assert_eq!(send_request(&node, "a", request).await, None, "another application has taken every snapshot");
+}
+
+/// Starts the hold of a snapshot of `nodes` on the first one, and lets it time out. Returns the code of a refusal.
+async fn start_hold(nodes: &[TestNode; 2], name: &str) -> Option<ErrorCode> {
+    let mut messages = Vec::new();
+    for node in nodes {
+        let request = Request::CreateSnapshot(CreateSnapshotRequest { store_count: 2, ..Default::default() });
+        match fetch_response(node, RULES, name, request).await {
+            Response::CreateSnapshot(response) => messages.push(response.message),
+            Response::Error(error) => return Some(error.code()),
+            response => panic!("{response:?}"),
+        }
+    }
+    send_request(&nodes[0], name, Request::AdvanceSnapshot(AdvanceSnapshotRequest { messages })).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn holds_of_another_application_leave_a_share() {
+    let nodes = [1, 2].map(|seed| TestNode::create_with_seed(get_small_options(), seed));
+    for (name, expected_count) in [("b", 3), ("a", 1)] {
+        for index in 0..=expected_count {
+            let expected = (index == expected_count).then_some(ErrorCode::Overloaded);
+            assert_eq!(start_hold(&nodes, name).await, expected, "hold {index} of {name}");
+        }
+    }
+}
+
+/// An open bug: see `journal/bugs/snapshot-holds-delay-other-applications.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another application has delayed the commit")]
+async fn hold_of_another_application_delays_no_commit() {
+    let nodes = [1, 2].map(|seed| TestNode::create_with_seed(get_small_options(), seed));
+    assert_eq!(start_hold(&nodes, "b").await, None);
+    let request = ExecuteRequest {
+        xid: to_xid("held"),
+        operations: vec![put("key", "value")],
+        completion: Completion::Commit.into(),
+        remaining_time_ms: Some(100),
+        ..Default::default()
+    };
+    let refusal = send_request(&nodes[0], "a", Request::Execute(request)).await;
+    assert_eq!(refusal, None, "another application has delayed the commit");
+}
+
+/// An open bug: see `journal/bugs/metadata-crosses-applications.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another application has seen the XID")]
+async fn snapshot_message_shows_no_xid_of_another_application() {
+    let nodes = [1, 2].map(|seed| TestNode::create_with_seed(get_small_options(), seed));
+    let xid = nodes[0].create_owner(0).create_xid(0);
+    let (operations, completion) = (vec![put("key", "value")], Completion::Prepare.into());
+    let vote = ExecuteRequest { xid: xid.clone(), operations, completion, ..Default::default() };
+    assert_eq!(send_request(&nodes[0], "a", Request::Execute(vote)).await, None);
+    let mut request = Request::CreateSnapshot(CreateSnapshotRequest { store_count: 2, ..Default::default() });
+    let global_id = xid.unwrap().global_transaction_id;
+    for _ in 0..3 {
+        let mut messages = Vec::new();
+        for node in &nodes {
+            messages.push(match fetch_response(node, RULES, "b", request.clone()).await {
+                Response::CreateSnapshot(response) => response.message,
+                Response::AdvanceSnapshot(response) => response.message,
+                response => panic!("{response:?}"),
+            });
+        }
+        let has_xid = messages[0].windows(global_id.len()).any(|bytes| bytes == global_id);
+        assert!(!has_xid, "another application has seen the XID");
+        request = Request::AdvanceSnapshot(AdvanceSnapshotRequest { messages });
+    }
+}
+
+/// A recovery with the certificate of another application takes that rollback for the outcome.
+#[tokio::test(start_paused = true)]
+async fn rollback_of_an_unknown_xid_excludes_a_late_commit_of_any_application() {
+    let node = TestNode::create(get_small_options());
+    let rollback = xalog_proto::RollbackRequest { xid: to_xid("late"), ..Default::default() };
+    assert_eq!(send_request(&node, "b", Request::Rollback(rollback)).await, None);
+    let (operations, completion) = (vec![put("key", "value")], Completion::Commit.into());
+    let request = ExecuteRequest { xid: to_xid("late"), operations, completion, ..Default::default() };
+    assert_eq!(send_request(&node, "a", Request::Execute(request)).await, Some(ErrorCode::DuplicateXid));
 }
 
 /// In format 4, the subject "old" has claimed a series with a vote without an owner, and "new" then commits in it.
@@ -327,8 +412,9 @@ async fn vote_without_an_owner_stays_with_its_application_in_format_4_after_hand
     let decision = Request::Commit(CommitRequest { xid: owner.create_xid(1), ..Default::default() });
     for (index, names) in (2..).zip(["a", "a2", "a", "a3", "a4", "a5"].windows(2)) {
         if names[1] == "a5" {
+            // The vote's own subject is revoked.
             assert_eq!(
-                send_under_rules(&node, format_rules(names).as_bytes(), "a5", decision.clone()).await,
+                send_under_rules(&node, format_rules(names).as_bytes(), "a", decision.clone()).await,
                 None
             );
         }

@@ -114,3 +114,25 @@ async fn snapshot_shows_many_branches_whose_commits_only_a_former_claimant_prove
         assert!(has_row(&clients[0], ids[0], &format!("billing/{index}")).await.unwrap());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscriptions_of_another_application_leave_a_share() {
+    let fleet = Fleet::<1>::start_nodes();
+    let mut feeds = Vec::new();
+    // Three applications and the operators have 16 each.
+    for (name, expected_count) in [("inventory", 64), ("billing", 16), ("billing-2", 0), ("operator", 16)] {
+        let options = fleet.deployment.build_options(name);
+        let transport = options.build_transport(&fleet.endpoints[0]).unwrap();
+        let mut client = change_feed_client::ChangeFeedClient::new(transport.connect_lazy());
+        let request = SubscribeRequest { key_prefix: "ports/".into(), ..Default::default() };
+        for index in 0..=expected_count {
+            let result = async {
+                let mut feed = client.subscribe(request.clone()).await?.into_inner();
+                feed.message().await.map(|_| feed)
+            };
+            let result = result.await;
+            assert_eq!(result.is_ok(), index < expected_count, "subscription {index} of {name}: {result:?}");
+            feeds.extend(result);
+        }
+    }
+}

@@ -32,7 +32,7 @@ pub use chunk::Chunk;
 pub use cut_check::CutFindings;
 pub use error::{ArchiveError, Result};
 pub use metrics::{ArchiveMetrics, serve_metrics};
-pub use planner::{PlannedTransaction, RestorePlan, is_vote_missing};
+pub use planner::{PlannedTransaction, RestorePlan, is_commit_implied, is_vote_missing};
 pub use point_search::PointSearchMiss;
 pub use round::{CutStart, MAX_POINT_DISTANCE_MS, RestorePoint, Round, RoundChecks, RoundTime, StoreEntry};
 pub use storage::Archive;

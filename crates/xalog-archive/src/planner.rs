@@ -14,7 +14,11 @@ mod model;
 #[cfg(test)]
 mod two_phase_cases;
 
-use std::{collections::HashMap, path::Path, pin::pin};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    pin::pin,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_coordinator::assessment::Assessment;
@@ -24,7 +28,7 @@ use xalog_proto::{TransactionBranch, Xid};
 
 pub(crate) use self::events::may_have_heuristic_commit;
 use self::events::{Action, ArchiveEvents, Event, EventSource};
-pub use self::evidence::is_vote_missing;
+pub use self::evidence::{is_commit_implied, is_vote_missing};
 use crate::{
     Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, error::catch_damage,
     layout::get_round_path,
@@ -68,7 +72,7 @@ struct StoreState<'a> {
     heuristic_commit_damage: Option<ArchiveError>,
     /// The base may have further ones.
     has_records_before_base: bool,
-    /// After the cut, up to the horizon.
+    /// After the cut, up to the horizon, and then the rollbacks of transactions that have all of their votes.
     later_events: Vec<Event>,
 }
 
@@ -236,11 +240,75 @@ impl<'a, S: EventSource> Planner<'a, S> {
         Ok(())
     }
 
+    /// Returns the first outcome of each of `xids` after the store's cut, up to the archive's end, a gap or damage.
+    async fn find_later_outcomes(
+        &self,
+        store: &StoreState<'_>,
+        mut xids: HashSet<&Xid>,
+    ) -> Result<Vec<Event>> {
+        let numbers = self.round.number..=*self.archive.find_round_numbers().await?.end();
+        let read_events =
+            |round: &Round, store: &StoreEntry, index| self.source.read_events(round, store, index);
+        let (mut chunks, mut outcomes) =
+            (pin!(self.archive.map_chunks(store.base, numbers, read_events)), Vec::new());
+        while !xids.is_empty()
+            && let Ok(Some(events)) = catch_damage(chunks.try_next().await)?
+        {
+            outcomes.extend(events.into_iter().filter(|event| {
+                event.batch_end.sequence > store.cut.sequence
+                    && matches!(event.action, Action::Finish(_))
+                    && xids.remove(&event.xid)
+            }));
+        }
+        Ok(outcomes)
+    }
+
+    /// The owner of a one-sync transaction that has all of its votes may still withdraw one. A copy beside the original
+    /// fleet must not have such a commit, because no change feed shows that difference.
+    async fn follow_later_decisions(
+        &self,
+        stores: &mut [StoreState<'_>],
+        transactions: &mut Vec<PlannedTransaction>,
+    ) -> Result<()> {
+        let implied_commits = transactions.iter().filter(|planned| is_commit_implied(&planned.assessment));
+        let branches = Vec::from_iter(implied_commits.flat_map(|planned| &planned.branches));
+        let (mut committed_xids, mut has_rollback) = (HashSet::new(), false);
+        for store in stores.iter_mut() {
+            let own_branches = branches.iter().filter(|(store_id, xid)| {
+                *store_id == store.entry.store_id && !committed_xids.contains(&xid.to_transaction_xid())
+            });
+            let xids = HashSet::from_iter(own_branches.map(|(_, xid)| xid));
+            if xids.is_empty() {
+                continue;
+            }
+            for event in self.find_later_outcomes(store, xids).await? {
+                match event.action {
+                    Action::Finish(Outcome::Committed) => {
+                        _ = committed_xids.insert(event.xid.to_transaction_xid())
+                    }
+                    Action::Finish(Outcome::RolledBack) => {
+                        store.later_events.push(event);
+                        has_rollback = true;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        if has_rollback {
+            *transactions = self.assess_transactions(stores).await?;
+        }
+        for planned in transactions.iter_mut().filter(|planned| is_commit_implied(&planned.assessment)) {
+            planned.assessment.is_proven = committed_xids.contains(&planned.xid);
+        }
+        Ok(())
+    }
+
     async fn build_plan(&self) -> Result<RestorePlan> {
         let loads = stream::iter(&self.round.stores).map(|entry| self.load_store(entry));
         let mut stores: Vec<_> = loads.buffered(CONCURRENT_STORE_COUNT).try_collect().await?;
         self.advance_cuts(&mut stores).await?;
-        let transactions = self.assess_transactions(&stores).await?;
+        let mut transactions = self.assess_transactions(&stores).await?;
+        self.follow_later_decisions(&mut stores, &mut transactions).await?;
         if transactions.iter().any(|transaction| !transaction.assessment.is_proven)
             && let Some(damage) = stores.iter_mut().find_map(|store| store.heuristic_commit_damage.take())
         {

@@ -242,6 +242,11 @@ fn weigh_store_evidence(
     assessment
 }
 
+/// Whether the transaction is committed only because it has all of its votes.
+pub fn is_commit_implied(assessment: &Assessment) -> bool {
+    assessment.decision == Some(Decision::Commit) && !assessment.is_proven
+}
+
 /// Whether the transaction is rolled back only because a participant shows no vote.
 pub fn is_vote_missing(assessment: &Assessment) -> bool {
     assessment.decision == Some(Decision::Rollback)

@@ -14,7 +14,7 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use xalog_archive::{
     Archive, ArchiveError, ArchivedStore, CutFindings, PlannedTransaction, PointSearchMiss, RestorePlan,
-    RestorePoint, Round, is_vote_missing,
+    RestorePoint, Round, is_commit_implied, is_vote_missing,
 };
 use xalog_backup::{RestoreProgress, StoreCut, restore_cut};
 use xalog_engine::{Environment, StoreId};
@@ -378,6 +378,16 @@ pub async fn restore_plan(plan_path: &Path, url: Option<&str>, options: RestoreO
              running fleet, pass --rehearsal",
             manifest.cut_time
         )));
+    }
+    let transactions = manifest.in_doubt_transactions.iter();
+    for transaction in
+        transactions.filter(|planned| options.is_rehearsal && is_commit_implied(&planned.assessment))
+    {
+        eprintln!(
+            "warning: the copy commits {}, whose decision the plan has not found; import none of its rows unless \
+             `xalog transaction` shows that the original fleet has committed it",
+            escape_bytes(transaction.xid.as_bytes())
+        );
     }
     let url = url.unwrap_or(&entry.url);
     let (archive, round_number) = (open_archive(url).await?, manifest.cut_number);

@@ -218,6 +218,77 @@ async fn a_commit_flag_is_refused_only_if_the_whole_log_lacks_a_participants_vot
     result.assert_failure(4, ":read: (");
 }
 
+/// Returns the XID of a one-sync transaction for each of `names`, which puts that key on every node.
+async fn prepare_one_sync_transactions(nodes: &[TestNode; 2], names: &[&str]) -> Vec<Xid> {
+    let (clients, mut voters) = (nodes.each_ref().map(TestNode::create_client), Vec::new());
+    for client in &clients {
+        let point = client.get_store_info(Default::default()).await.unwrap().point.unwrap();
+        let store = xalog_proto::StoreKey(point.store_id[..8].try_into().unwrap());
+        voters.push(xalog_proto::Voter {
+            store,
+            incarnation: point.incarnation,
+            synced_position: point.synced_position,
+        });
+    }
+    let mut branches = Vec::new();
+    for (number, &name) in (1_u8..).zip(names) {
+        let global_transaction_id = [vec![7; 31], vec![number]].concat();
+        let xid = Xid {
+            format_id: xalog_coordinator::MARKED_FORMAT_IDS[0],
+            global_transaction_id,
+            ..Xid::default()
+        };
+        for client in &clients {
+            let context = xalog_proto::encode_marked_context(voters.iter().copied());
+            Branch::new(client, xid.clone()).execute_and_prepare(vec![put(name, "")], context).await.unwrap();
+        }
+        branches.push(xid);
+    }
+    branches
+}
+
+async fn withdraw_vote(node: &TestNode, xid: &Xid) {
+    let condition = xalog_proto::RollbackCondition::UnlessFenced.into();
+    let request = xalog_proto::RollbackRequest { xid: Some(xid.clone()), condition, ..Default::default() };
+    node.create_client().rollback(request).await.unwrap();
+}
+
+/// `journal/bugs/copy-commits-undecided-booking.md` describes this open bug.
+#[tokio::test]
+#[should_panic(expected = "the copy has a rolled-back row")]
+async fn a_copy_lacks_a_one_sync_transaction_that_is_rolled_back_after_its_plan() {
+    let (nodes, archive, _archiver) = start_archived_nodes().await;
+    let xids = prepare_one_sync_transactions(&nodes, &["booking"]).await;
+    archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    withdraw_vote(&nodes[1], &xids[0]).await;
+    let copy = archive.start_restored_node(nodes[0].process.read_store_id().unwrap(), &[]);
+    assert!(read_rows(&copy.create_client()).await.is_empty(), "the copy has a rolled-back row");
+}
+
+#[tokio::test]
+async fn a_plan_follows_the_later_decision_of_a_one_sync_transaction_that_has_all_of_its_votes() {
+    let (nodes, archive, _archiver) = start_archived_nodes().await;
+    let branches = prepare_one_sync_transactions(&nodes, &["committed", "rolled-back", "undecided"]).await;
+    let unix_time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
+    archive.wait_for_restore_point().await;
+    nodes[1]
+        .create_client()
+        .commit(CommitRequest { xid: Some(branches[0].clone()), ..Default::default() })
+        .await
+        .unwrap();
+    withdraw_vote(&nodes[1], &branches[1]).await;
+    archive.wait_for_restore_point().await;
+
+    let rows = archive.replay_store(unix_time_ms, nodes[0].process.read_store_id().unwrap()).await;
+    assert_eq!(
+        Vec::from_iter(rows.keys().map(|key| str::from_utf8(key).unwrap())),
+        ["committed", "undecided"]
+    );
+    let result = archive.run_restore(&archive.directory.path().join("copy"), &["--rehearsal"]);
+    assert_eq!(result.stderr.matches("the copy commits").count(), 1, "{result:?}");
+    assert!(result.stderr.contains(&branches[2].to_string()), "{result:?}");
+}
+
 #[tokio::test]
 async fn a_restore_that_is_killed_at_any_time_resumes_and_never_serves_early() {
     let (mut node, archive) = (TestNode::start_with(&["--segment-size=1MiB"]), TestArchive::create());

@@ -26,6 +26,17 @@ impl AdminService {
     async fn collect_status(&self, probes_disks: bool) -> Response<NodeStatus> {
         let stop_objection = self.0.member.fetch_stop_objection(probes_disks).await.unwrap_or_default();
         let MetricsReading { state, engine_status, metrics } = MetricsReading::collect(&self.0).await;
+        let point = match &engine_status {
+            Some(status) => Some(HistoryPoint {
+                store_id: status.store_id.0.into(),
+                incarnation: status.incarnation,
+                synced_position: status.durable_sequence,
+                timeline_ids: status.timeline_ids.clone(),
+            }),
+            // It may be a restored copy that its group refuses.
+            None if state == NodeState::Joining => self.0.read_manifest_point().await,
+            None => None,
+        };
         create_response(NodeStatus {
             has_accepted_loss: engine_status
                 .as_ref()
@@ -34,12 +45,7 @@ impl AdminService {
             stop_objection,
             state: state.into(),
             version: env!("CARGO_PKG_VERSION").into(),
-            point: engine_status.as_ref().map(|status| HistoryPoint {
-                store_id: status.store_id.0.into(),
-                incarnation: status.incarnation,
-                synced_position: status.durable_sequence,
-                timeline_ids: status.timeline_ids.clone(),
-            }),
+            point,
             stale_reason: engine_status.and_then(|status| status.stale_reason).unwrap_or_default(),
             metrics: metrics.into_iter().map(|metric| (metric.name.into(), metric.value)).collect(),
         })

@@ -14,8 +14,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::{Status, metadata::MetadataMap};
 use xalog_access::RuleFile;
 use xalog_engine::{Engine, Environment, LOG_DIRECTORY_NAME, RecoveryProgress, check_expected_store_id};
-use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
-use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, MANIFEST_FILE_NAME, Manifest, StoreId, metadata_file};
+use xalog_proto::{ErrorCode, HistoryPoint, NodeState, Request, Response, STORE_ID_METADATA};
 use xalog_replication::{control::MemberReport, group::GroupMember};
 use xalog_tls::TlsContext;
 
@@ -166,6 +166,21 @@ impl ServerState {
         let identity = result
             .map_err(|error| convert_to_status(create_error(ErrorCode::Unavailable, error.to_string())))?;
         Ok(identity.map(|identity| identity.store_id))
+    }
+
+    /// The end of the copy's log as of its manifest. `None` if that is missing or unreadable.
+    pub async fn read_manifest_point(&self) -> Option<HistoryPoint> {
+        let path = self.log_directory.join(MANIFEST_FILE_NAME);
+        let read_manifest =
+            move || metadata_file::read::<Manifest>(&*Environment::from_os().file_system, &path);
+        let manifest =
+            timeout(RECOVERY_WAIT, tokio::task::spawn_blocking(read_manifest)).await.ok()?.ok()?.ok()??;
+        Some(HistoryPoint {
+            store_id: manifest.store_id.0.into(),
+            incarnation: manifest.incarnations.last().map_or(0, |incarnation| incarnation.id),
+            synced_position: manifest.synced_sequence,
+            timeline_ids: manifest.timelines.list_point_ids(),
+        })
     }
 
     /// Returns the engine for a call, after checking the store ID in its `metadata`.

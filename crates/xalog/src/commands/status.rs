@@ -214,6 +214,27 @@ fn check_unique_stores(
     Err(ExitStatus::DamagedStore.with_message(message))
 }
 
+/// Fails if a store is served without a restore or an accepted loss that one of its listed members has.
+fn check_member_timelines(nodes: &[(&str, &NodeStatus)]) -> anyhow::Result<()> {
+    let list_points = |state| {
+        let nodes = nodes.iter().filter(move |(_, status)| status.state() == state);
+        nodes.filter_map(|(endpoint, status)| Some((endpoint, status.point.as_ref()?)))
+    };
+    for (member, point) in list_points(NodeState::Joining) {
+        let mut leaders = list_points(NodeState::Serving).filter(|(_, own)| own.store_id == point.store_id);
+        if let Some((leader, _)) = leaders.find(|(_, own)| !own.timeline_ids.starts_with(&point.timeline_ids))
+        {
+            return Err(ExitStatus::DamagedStore.with_message(format!(
+                "{member} was restored or has accepted a loss, but {leader} serves store {} without that; start the \
+                 members of the history to discard on empty directories, as \"Two histories of one store\" in \
+                 docs/runbook.md describes",
+                hex::encode(&point.store_id)
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Returns the addresses of `endpoint` and their results. Adds a leader that has replaced a listed member.
 async fn query_members(
     endpoint: &str,
@@ -349,6 +370,7 @@ pub async fn run(
             nodes.push((address, leader));
         }
     }
+    check_member_timelines(&nodes)?;
     let check = check_restored_cuts(nodes.into_iter(), unchecked_endpoint, &waive_store, &options).await;
     // A store that does not serve yet must not get the advice for one that is lost.
     let advice = match check.as_ref().map_err(exit_status::find_exit_status) {

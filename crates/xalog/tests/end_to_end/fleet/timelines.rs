@@ -783,6 +783,24 @@ async fn the_members_of_the_lost_history_do_not_overwrite_a_restored_directory()
 }
 
 #[tokio::test]
+async fn status_fails_while_a_group_serves_without_the_restore_of_one_member() {
+    let mut group = TestGroup::start().await;
+    let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+    run_xalog(&["backup", &backup_flag, "--endpoint", &group.get_endpoint()]).assert_success();
+    group.transfer_leadership(1).await;
+    restore_member(&mut group, 0, &[&backup_flag, "--accept-data-loss"]);
+    group.members[0].start().unwrap();
+    wait_for_timeline_conflict(&group).await;
+    let check_group = || run_xalog(&["status", "--endpoints", &group.get_endpoint()]);
+    wait_until("the restored member and the leader answer", async || {
+        let stdout = check_group().stdout;
+        stdout.contains("joining") && stdout.contains("serving")
+    })
+    .await;
+    check_group().assert_failure(8, &format!("{} was restored", group.members[0].get_endpoint()));
+}
+
+#[tokio::test]
 async fn commands_of_format_3_cannot_decode_the_status_of_a_store_with_an_accepted_loss() {
     use prost::Message;
 

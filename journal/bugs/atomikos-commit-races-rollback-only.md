@@ -8,4 +8,6 @@ Scripts: none
 
 Atomikos's `commit()` completes nothing if it races with `setRollbackOnly`. It throws `IllegalStateException`, and the keys stay locked until `rollback()`. [journal/bugs/atomikos-concurrent-rollback-only-keeps-thread.md](../../journal/bugs/atomikos-concurrent-rollback-only-keeps-thread.md).
 
-Observed. `rollbackCompletesAnAtomikosCommitThatRacedWithSetRollbackOnly` tests the workaround. Untried and rejected: wrap each transaction object.
+Observed. The expected failure `knownBugAtomikosCommitThatRacedWithSetRollbackOnlyNeedsARollback` also tests the workaround.
+
+No fix was built. By reading, `TransactionStateHandler.commit` throws at its first statement, before any synchronization, participant or listener, and its classes are package-private. So only a wrapper of each JTA transaction's `CompositeTransaction` could repeat the commit, and `resume` and the pool compare and cast that object.

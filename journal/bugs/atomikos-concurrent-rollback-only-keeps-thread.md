@@ -9,4 +9,4 @@ Scripts: java20/atomikos-concurrent-rollback-only-keeps-thread
 - **Attempt:** None was built. By reading, it throws before any synchronization or participant is called. The client would have to wrap each of Atomikos's transaction objects, which risks more than this race costs.
 - **Workaround:** Call `rollback()` after that exception.
 - **Resolution:** The manual lists it.
-- **Test:** `DatabaseBranchTest.rollbackCompletesAnAtomikosCommitThatRacedWithSetRollbackOnly`.
+- **Test:** `DatabaseBranchTest.knownBugAtomikosCommitThatRacedWithSetRollbackOnlyNeedsARollback`.

@@ -1,11 +1,14 @@
 # Atomikos's forced shutdown deadlocks with a commit that ends heuristically
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: none
 
 **Found by:** a model that read the manual and the journal of 0.3.0.
 
 Atomikos's forced shutdown deadlocks with a commit that ends with a heuristic exception. [journal/bugs/atomikos-forced-shutdown-deadlocks.md](../../journal/bugs/atomikos-forced-shutdown-deadlocks.md).
 
-Observed. No test; the reproducing test was removed. No attempt. Untried and rejected: take the lock of `Configuration` around each commit.
+**Fix:** `ForcedShutdown` stops Atomikos's service on another thread, while the caller waits on the class lock of `Configuration`, which releases it. Taking that lock around each commit would serialize all commits.
+
+**Cost:** each call through `Configuration.getTransactionService` passes a dynamic proxy. A concurrent `init()` no longer waits for the stop, and has no effect.
+
+**Test:** `DatabaseBranchTest.forcedShutdownEndsBesideAFailingCommit`, which failed without the fix.

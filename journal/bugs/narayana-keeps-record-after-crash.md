@@ -8,4 +8,4 @@ Scripts: none
 
 Narayana keeps a finished transaction's record for ever, with a warning in each scan, if the JVM died just after a database's branch committed. [journal/bugs/k66-narayana-keeps-finished-record.md](../../journal/bugs/k66-narayana-keeps-finished-record.md).
 
-Observed. `narayanaKeepsTheRecordOfACommitThatNoDatabaseLists` asserts it. Proof that no fix is safe.
+Observed. That entry proves that no fix is safe. The expected failure is `CrashRecoveryTest.knownBugNarayanaKeepsTheRecordOfACommitThatNoDatabaseLists`.

@@ -5,9 +5,9 @@ Rank: 3
 Scripts: none
 
 - **Found by:** a model, while fixing [it for Agroal](silent-postgresql-failover-stops-recovery.md).
-- **Symptom:** By reading: a commit that Atomikos's coordinator repeats after a heuristic state waits until TCP gives up. Nothing is lost.
+- **Symptom:** A commit that Atomikos's coordinator repeats after a heuristic state has no network timeout, so by reading it waits until TCP gives up. Nothing is lost.
 - **Fixed so far:** In a transaction with xalog, the prepare, commit and rollback of every PostgreSQL connection have the timeout of 20 s, under both managers, and so do Atomikos's scans. It ends before the connection's next use. The cost is that of Agroal: a slower call fails.
 - **Also fixed:** Narayana's scans get the application's own resources through `RegisteredHelpers`. Each call on one of PostgreSQL, and each request to a helper for its resources, runs on another thread and fails after 20 s. Later calls fail at once until it returns. A network timeout lost: pgjdbc then closes the connection, and a helper with a fixed resource would never recover again.
 - **Cause:** Atomikos's pool may have lent the connection again.
 - **Workaround:** Set `socketTimeout` in the JDBC URL.
-- **Test:** In `ResourceSafetyTest`, `xaCallOutsideAgroalHasATimeout`, `scanOfAtomikosHasATimeout`, `statementAfterACommitOutsideAgroalHasNoTimeout` and `silentRegisteredResourceDoesNotBlockTheRecoveryOfAnother`. The last failed without its fix, and replaces an expected failure that read the network timeout.
+- **Test:** In `ResourceSafetyTest`, `xaCallOutsideAgroalHasATimeout`, `scanOfAtomikosHasATimeout`, `statementAfterACommitOutsideAgroalHasNoTimeout` and `silentRegisteredResourceDoesNotBlockTheRecoveryOfAnother`. The last failed without its fix, and replaces an expected failure that read the network timeout. The rest is the expected failure `knownBugCommitThatAtomikosRepeatsHasNoTimeout`.

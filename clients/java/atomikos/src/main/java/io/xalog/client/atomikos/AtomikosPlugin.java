@@ -52,6 +52,7 @@ public final class AtomikosPlugin implements TransactionServicePlugin, OltpLogFa
     public void afterInit() {
         if (adapter != null) {
             TransactionIdGenerator.installGenerator();
+            ForcedShutdown.installHandler();
             adapter.observeTransactions();
             listResources().forEach(resource -> resource.startRecovery(adapter));
             AtomikosFleetResource.addResource(listResources());

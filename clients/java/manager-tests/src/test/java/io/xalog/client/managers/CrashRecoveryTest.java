@@ -300,12 +300,14 @@ class CrashRecoveryTest extends ParticipantsFixture {
     }
 
     @Test
-    void narayanaKeepsTheRecordOfACommitThatNoDatabaseLists() throws Exception {
+    void knownBugNarayanaKeepsTheRecordOfACommitThatNoDatabaseLists() throws Exception {
         crashInBookings(Manager.NARAYANA);
         ChildProcess jvm = startManager(Manager.NARAYANA);
         waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
         runStep(jvm, "scan");
-        assertEquals(1, countRecords(Manager.NARAYANA));
+        long recordCount = countRecords(Manager.NARAYANA);
+        KnownBugs.expectFailure("narayana-keeps-record-after-crash", () -> assertEquals(0, recordCount));
+        assertEquals(1, recordCount);
         assertOutcomes(false);
     }
 

@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -154,9 +155,22 @@ class DatabaseBranchTest extends DatabaseFixture {
     }
 
     @Test
-    void rollbackCompletesAnAtomikosCommitThatRacedWithSetRollbackOnly() throws Exception {
+    void forcedShutdownEndsBesideAFailingCommit() throws Exception {
+        assertEquals("ok", runSteps(Manager.ATOMIKOS, "begin write-node force-shutdown-in-failing-commit", ""));
+    }
+
+    @Test
+    void knownBugAtomikosFailsTheSecondConnectionOfATransaction() throws Exception {
+        String isJoined = runSteps(Manager.ATOMIKOS, "begin write-node report-join rollback", "");
+        assertEquals("ok", jvm.readUntil("result "));
+        expectFailure("atomikos-database-failures", () -> assertEquals("true", isJoined));
+    }
+
+    @Test
+    void knownBugAtomikosCommitThatRacedWithSetRollbackOnlyNeedsARollback() throws Exception {
         int status =
                 Integer.parseInt(runSteps(Manager.ATOMIKOS, "begin write-node commit-during-set-rollback-only", ""));
+        expectFailure("atomikos-commit-races-rollback-only", () -> assertEquals(Status.STATUS_NO_TRANSACTION, status));
         assertEquals(Status.STATUS_MARKED_ROLLBACK, status);
         assertEquals(List.of(0L, 0L), readCounters());
     }

@@ -43,6 +43,7 @@ import jakarta.transaction.Synchronization;
 import jakarta.transaction.SystemException;
 import jakarta.transaction.Transaction;
 import jakarta.transaction.TransactionManager;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -113,6 +114,11 @@ final class DatabaseProcess {
         }
         if (steps.contains("enlist-unreplicated")) {
             others = List.of(new UnreplicatedResource(source.getXAConnection().getXAResource()));
+        }
+        if (steps.contains("enlist-failing-commit")) {
+            XAConnection other = source.getXAConnection();
+            Statement otherStatement = other.getConnection().createStatement();
+            others = List.of(new FailingCommitResource(other.getXAResource(), otherStatement));
         }
         if (steps.contains("wait-for-scan")) {
             others = List.of(new ScanReporter(source.getXAConnection()));
@@ -261,7 +267,11 @@ final class DatabaseProcess {
             case "enlist-suspendable" -> transaction.enlistResource(new SuspendableResource());
             case "assert-none-suspended" -> assertEquals(0, SuspendableResource.suspendedCount);
             case "commit-during-set-rollback-only" -> commitDuringSetRollbackOnly();
-            case "fail-join" -> failJoin();
+            case "fail-join" -> assertFalse(tryJoin());
+            case "force-shutdown-in-failing-commit" -> forceShutdownInFailingCommit();
+            case "report-join" -> System.out.println("result " + tryJoin());
+            case "enlist-failing-commit" ->
+                    transaction.enlistResource(new FailingCommitResource(connection.getXAResource(), statement));
             case "force-shutdown" -> Configuration.shutdown(true);
             case "rollback-after-shutdown" -> assertThrows(SystemException.class, manager::rollback);
             case "assert-uninstalled" -> assertNull(Configuration.getCompositeTransactionManager());
@@ -278,7 +288,7 @@ final class DatabaseProcess {
             case "use-writer-role" -> initialSql = "SET ROLE writer";
             case "use-batch-role" -> initialSql = "SET ROLE batch";
             case "block-first-login" -> providerClass = BlockedLoginDataSource.class;
-            case "wait-for-scan" -> System.in.read();
+            case "wait-for-scan", "wait-for-input" -> System.in.read();
             case "register-blocked-resource", "register-without-auto-commit" -> { }
             case "report-status-and-wait" -> {
                 System.out.println("result " + transaction.getStatus());
@@ -418,15 +428,39 @@ final class DatabaseProcess {
     }
 
     /** Atomikos joins the ended branch on the idle connection, which the driver refuses. */
-    private void failJoin() throws SQLException {
+    private boolean tryJoin() throws SQLException {
         AtomikosDataSourceBean atomikosPool = createAtomikosPool(source);
         atomikosPool.setMaxPoolSize(2);
         try (Connection idleConnection = atomikosPool.getConnection()) {
             try (Connection branchConnection = atomikosPool.getConnection()) {
                 branchConnection.createStatement().executeUpdate(INSERT_SQL);
             }
-            assertThrows(ResourceException.class, idleConnection::createStatement);
+            try {
+                idleConnection.createStatement();
+                return true;
+            } catch (ResourceException refusal) {
+                return false;
+            }
         }
+    }
+
+    /** Returns once the shutdown and the commit have ended. */
+    private void forceShutdownInFailingCommit() throws Exception {
+        Thread shutdownThread = new Thread(() -> Configuration.shutdown(true));
+        transaction.enlistResource(new HookResource(null, () -> {
+            if (shutdownThread.getState() == Thread.State.NEW) {
+                shutdownThread.start();
+                waitUntil("the shutdown waits for this commit", () -> Thread.getAllStackTraces().values().stream()
+                        .flatMap(Stream::of).anyMatch(frame -> frame.getMethodName().equals("dispose")));
+            }
+            throw new SQLException("the commit fails");
+        }));
+        FutureTask<?> commit = new FutureTask<>(() -> assertThrows(Exception.class, transaction::commit));
+        new Thread(commit).start();
+        waitUntil("both end or deadlock", () -> shutdownThread.getState() == Thread.State.TERMINATED && commit.isDone()
+                || ManagementFactory.getThreadMXBean().findDeadlockedThreads() != null);
+        assertFalse(shutdownThread.isAlive(), "the shutdown has deadlocked");
+        commit.get();
     }
 
     private void rollBackTransaction() throws Exception {

@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -260,6 +261,15 @@ class ResourceSafetyTest extends DatabaseFixture {
                 () -> queryCount("pg_stat_activity WHERE query LIKE 'PREPARE TRANSACTION%'") == 0);
         waitUntil("the branch is rolled back", () -> queryCount("pg_prepared_xacts") == 0);
         assertNothingRemains();
+    }
+
+    @Test
+    void knownBugCommitThatAtomikosRepeatsHasNoTimeout() throws Exception {
+        jvmOptions.add("-Dtest.maxTimeoutMillis=3600000");
+        String timeoutMillis = runSteps(Manager.ATOMIKOS,
+                "begin write-node enlist-failing-commit insert commit-with-any-hazard wait-for-input", "");
+        assertTrue(timeoutMillis.matches("\\d+"), timeoutMillis);
+        expectFailure("silent-postgresql-blocks-other-pools", () -> assertEquals("20000", timeoutMillis));
     }
 
     @Test

@@ -1,14 +1,13 @@
-# On an uplink below about 700 kbit/s, one large chunk times out for ever
+# On an uplink below about 700 kbit/s, the first large chunk takes minutes of failed attempts
 
 Status: open
 Rank: 4
 Scripts: uploads/single-upload-never-lowers-rate
 
 - **Found by:** a model tester, on real processes.
-- **Symptom:** At 320 kbit/s, a chunk of 3 MiB needed 79 s, and every attempt timed out after 55 s.
-- **Cause:** Only a timeout beside other uploads lowered the assumed rate, and a store's chunks are uploaded one at a time.
-- **Tried:** The timeout of a single upload of over 240 KiB halves the rate too, down to 8 KiB/s.
-- **Options that lost:** A larger step: two lost responses would then [stop the rounds for minutes](lost-responses-stop-rounds.md).
-- **Cost:** That chunk loses seven attempts, or 5 minutes, once after each start of the archiver.
-- **Test:** `a_single_upload_completes_on_a_slow_link`.
-- **Not confirmed on real processes:** The tester's script, with a limit of 480 s, still fails. The timeouts grew from 31 s to 79 s as intended, but the next three attempts ended after 30 to 45 s with the socket's `ETIMEDOUT`. An untested explanation is that the script's proxy still reads the abandoned uploads from its socket buffers, and so starves the new one until `TCP_USER_TIMEOUT`.
+- **Symptom:** At 320 kbit/s, a chunk of 3 MiB needs 79 s. At first every attempt timed out after 55 s. It now completes after seven failed attempts, once after each start of the archiver, and no time is restorable meanwhile.
+- **First fix:** Only a timeout beside other uploads lowered the assumed rate. That of a single upload of over 240 KiB now halves it too, down to 8 KiB/s. On real processes, the chunk still failed with a timeout of 127 s.
+- **Second fix:** After a timeout, `hyper` went on sending the whole queued body, so the abandoned attempts starved the next. A body now has slices of 16 KiB, of which it queues at most 16. With the proxy's socket limited to a buffer of 16 KiB and segments of 1,400 bytes, the write was restorable after 450 s, and without this fix not within 600 s. Loopback's default buffers hold a whole abandoned chunk.
+- **Option that lost:** A larger step: two lost responses would then [stop the rounds for minutes](lost-responses-stop-rounds.md).
+- **Untried:** Timing out on a lack of consumed slices. `object_store` accepts no caller's stream as a body.
+- **Test:** `a_single_upload_completes_on_a_slow_link` and `a_cancelled_upload_stops_sending`. The script allows 240 s, and is expected to fail.

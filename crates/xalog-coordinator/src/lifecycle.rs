@@ -134,7 +134,7 @@ impl Coordinator {
         endpoints: &[String],
         options: CoordinatorOptions,
     ) -> Result<Self, OpenError> {
-        Self::open_in(Environment::from_os(), directory, endpoints, options).await
+        Self::open_in(Environment::from_os_with_lock_checks(), directory, endpoints, options).await
     }
 
     /// [`Self::open`] with the decision log on another file system, such as a simulated one.

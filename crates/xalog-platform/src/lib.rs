@@ -3,6 +3,7 @@
 
 pub mod descriptor_wait;
 pub mod file_system;
+mod lock_checking_file_system;
 mod page_admission;
 mod page_loader;
 pub mod parallel;

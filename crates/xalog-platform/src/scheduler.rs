@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     file_system::{FileSystem, OsFileSystem},
+    lock_checking_file_system::LockCheckingFileSystem,
     thread_priority::{ThreadPriority, set_thread_priority},
 };
 
@@ -110,6 +111,12 @@ impl Environment {
     /// The real disk and threads. Must be called and used inside a Tokio runtime with its I/O driver.
     pub fn from_os() -> Self {
         Self { file_system: Arc::new(OsFileSystem), scheduler: Arc::new(OsScheduler(Handle::current())) }
+    }
+
+    /// As [`Self::from_os`], for one store or decision log that stays open. Its file operations fail once its directory
+    /// is moved or replaced.
+    pub fn from_os_with_lock_checks() -> Self {
+        Self { file_system: Arc::<LockCheckingFileSystem>::default(), ..Self::from_os() }
     }
 
     /// See [`Scheduler::get_delay`].

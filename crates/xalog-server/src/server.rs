@@ -199,8 +199,12 @@ pub async fn run_server(
     let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
     let member_transport = MemberTransport::new(options.peer_transport.clone());
     let commit_tasks = member_transport.commit_tasks.clone();
-    let member =
-        GroupMember::start(Environment::from_os(), Arc::new(member_transport), member_options, vm_generation);
+    let member = GroupMember::start(
+        Environment::from_os_with_lock_checks(),
+        Arc::new(member_transport),
+        member_options,
+        vm_generation,
+    );
     let request_limits = RequestLimits::new(options.engine.limits.max_branch_operation_count);
     let node = Arc::new(ServerState::new(
         &options.data_directory,

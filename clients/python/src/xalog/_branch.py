@@ -51,7 +51,6 @@ def _abort_on_exception(
 ) -> Callable[Concatenate[_SessionType, _Parameters], _Result]:
     """Also covers a signal handler's exception, so nothing precedes the try or the assignment."""
 
-    @functools.wraps(method)
     def run_method(
         session: _SessionType, /, *arguments: _Parameters.args, **keywords: _Parameters.kwargs
     ) -> _Result:
@@ -64,7 +63,7 @@ def _abort_on_exception(
             raise
 
     run_method.__code__ = _remove_entry_signal_check(run_method.__code__)
-    return run_method
+    return functools.wraps(method)(run_method)
 
 
 _UNFINISHED_STATES = (BranchState.ACTIVE, BranchState.UNKNOWN)

@@ -71,3 +71,39 @@ async fn offline_commands_on_a_copy_leave_the_target_of_its_link_unchanged() {
             .assert_failure(1, "its target belongs to");
     }
 }
+
+#[tokio::test]
+async fn a_running_node_does_not_change_a_directory_that_has_replaced_its_own() {
+    let mut node = TestNode::start();
+    try_put(&node.create_client(), "key", "old").await.unwrap();
+    node.process.kill().unwrap();
+    let path = node.process.data_directory.clone();
+    let [old, current, reference] = ["old", "current", "reference"].map(|name| path.with_extension(name));
+    copy_directory("-a", &path, &old);
+    node.process.start().unwrap();
+    try_put(&node.create_client(), "key", "current").await.unwrap();
+    node.process.kill().unwrap();
+    copy_directory("-a", &path, &reference);
+    let swap_directories = |destination: &Path, source: &Path| {
+        fs::rename(&path, destination).and_then(|()| fs::rename(source, &path)).unwrap();
+    };
+    swap_directories(&current, &old);
+    node.process.start().unwrap();
+    let client = node.create_client();
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("old"));
+
+    // The pause keeps the node from noticing the instant in which the path has no directory.
+    node.process.pause().unwrap();
+    swap_directories(&old, &current);
+    node.process.resume().unwrap();
+    let _ = try_put(&client, "key", "written beside the swap").await;
+    // It has seen the other history, and would mark the current directory stale.
+    drop(client);
+    // A stop writes the manifest and a checkpoint, unless the node has already failed.
+    let _ = node.process.stop();
+    let comparison = Command::new("diff").arg("-r").args([&path, &reference]).output().unwrap();
+    assert!(comparison.status.success(), "{comparison:?}");
+    assert!(fs::read_to_string(&node.process.log_path).unwrap().contains("was moved or replaced"));
+    node.process.start().unwrap();
+    assert_eq!(try_get(&node.create_client(), "key").await.unwrap().as_deref(), Some("current"));
+}

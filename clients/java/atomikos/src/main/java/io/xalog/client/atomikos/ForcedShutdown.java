@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,9 +19,16 @@ record ForcedShutdown(TransactionServiceProvider service) implements InvocationH
 
     /** Requires the class lock of Configuration, and an initialized service. */
     static void installHandler() {
-        PrivateFields.setField(Configuration.class, SERVICE_FIELD, null, Reflection.newProxy(
-                TransactionServiceProvider.class,
-                new ForcedShutdown((TransactionServiceProvider) Configuration.getTransactionService())));
+        PrivateFields.setField(Configuration.class, SERVICE_FIELD, null,
+                Reflection.newProxy(TransactionServiceProvider.class, new ForcedShutdown(getUnwrappedService())));
+    }
+
+    /** After a failed init(), the next one runs the plugins twice, so the handler may already be installed. */
+    static TransactionServiceProvider getUnwrappedService() {
+        Object service = Configuration.getTransactionService();
+        return Proxy.isProxyClass(service.getClass())
+                && Proxy.getInvocationHandler(service) instanceof ForcedShutdown handler
+                ? handler.service : (TransactionServiceProvider) service;
     }
 
     @Override

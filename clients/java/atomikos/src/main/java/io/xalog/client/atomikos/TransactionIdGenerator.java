@@ -28,7 +28,7 @@ final class TransactionIdGenerator extends UniqueIdMgr {
 
     /** Requires that Atomikos has assembled its components. */
     static void installGenerator() {
-        PrivateFields.setField(TransactionServiceImp.class, "tidmgr_", Configuration.getTransactionService(),
+        PrivateFields.setField(TransactionServiceImp.class, "tidmgr_", ForcedShutdown.getUnwrappedService(),
                 new TransactionIdGenerator(Configuration.getConfigProperties().getTmUniqueName()));
     }
 

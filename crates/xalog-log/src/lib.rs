@@ -66,7 +66,7 @@ pub use segment::{Location, LogPosition, SegmentId};
 pub use segment_lengths::SegmentLengths;
 pub use segment_scan::{ScannedHead, SegmentScanner};
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
-pub use synced_position::SYNCED_POSITION_FILE_NAME;
+pub use synced_position::{SYNCED_POSITION_FILE_NAME, SyncedPosition, read_synced_position};
 pub use timeline::{Cut, PointOrigin, STALE_PROPERTY, SiblingState, StoreRun, Timeline, Timelines};
 pub use tuning::SPARE_SEGMENT_COUNT;
 pub use wait_analysis::CommitWait;

@@ -17,6 +17,7 @@ use crate::{
     batch::BLOCK_SIZE,
     directory::LogDirectory,
     error::{IoAction, IoContext, LogError, retry_failed_read},
+    manifest::Manifest,
     metadata_file,
     record::{read_u32, read_u64},
 };
@@ -27,7 +28,7 @@ const SLOT_COUNT: usize = 2;
 const CHECKSUM_OFFSET: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SyncedPosition {
+pub struct SyncedPosition {
     pub incarnation: u64,
     pub sequence: u64,
 }
@@ -130,13 +131,28 @@ impl SyncedPositionFile {
     }
 }
 
+/// A position of an earlier incarnation than the last does not count: it may be of a history that an earlier release has
+/// replaced.
+fn select_position(slots: Slots, manifest: &Manifest) -> Option<SyncedPosition> {
+    let position = slots.into_iter().flatten().max();
+    position.filter(|position| position.incarnation >= manifest.get_incarnation_floor())
+}
+
+/// For a log that does not open.
+pub fn read_synced_position(
+    file_system: &dyn FileSystem,
+    log_directory: &Path,
+    salt: u64,
+    manifest: &Manifest,
+) -> Result<Option<SyncedPosition>, LogError> {
+    Ok(select_position(read_slots(file_system, log_directory, salt)?, manifest))
+}
+
 impl LogDirectory {
-    /// The last record that a file other than the segments proves to be synced. A position of
-    /// an earlier incarnation than the last does not count: it may be of a history that an earlier release has replaced.
+    /// The last record that a file other than the segments proves to be synced.
     pub fn get_proven_sequence(&self) -> u64 {
         let manifest = self.get_manifest();
-        let position = self.synced_positions.lock().iter().flatten().max().copied();
-        let position = position.filter(|position| position.incarnation >= manifest.get_incarnation_floor());
+        let position = select_position(*self.synced_positions.lock(), &manifest);
         manifest.synced_sequence.max(position.map_or(0, |position| position.sequence))
     }
 }

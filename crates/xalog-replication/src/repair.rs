@@ -4,14 +4,16 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
     time::{sleep, timeout},
 };
 use xalog_engine::TableSummary;
 use xalog_log::{
-    Batch, Location, Log, LogDirectory, LogError, PinHolder, ReadError, SegmentId, SegmentPin, SegmentReader,
-    batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, SegmentTag},
+    Batch, Location, Log, LogDirectory, LogError, Manifest, PinHolder, ReadError, SegmentId, SegmentPin,
+    SegmentReader,
+    batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
 };
 use xalog_platform::file_system::ReadMode;
 
@@ -34,7 +36,9 @@ fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool
     let body_location = batch.location.advance_by(BATCH_HEADER_SIZE as u32);
     match directory.read_at(body_location, &mut own_bytes, ReadMode::Blocking) {
         Ok(()) => Ok(own_bytes == batch.bytes[BATCH_HEADER_SIZE..]),
-        Err(ReadError::Failed(error)) => Err(error),
+        Err(ReadError::Failed(error)) if error.is_resource_exhausted() => Err(error),
+        // Unreadable bytes identify nothing.
+        Err(ReadError::Failed(_)) => Ok(false),
         // The cleaner has removed the segment, so it needs no repair.
         Err(ReadError::SegmentRemoved) => Ok(false),
         Err(ReadError::WouldBlock) => unreachable!("the read mode is Blocking"),
@@ -42,10 +46,15 @@ fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool
 }
 
 /// A follower that this leader has not matched may have a discarded tail. An incarnation writes each location once,
-/// so a batch with records of this log's history is this log's.
-fn is_of_own_history(log: &Log, batch: &Batch<'_>) -> Result<bool, LogError> {
-    let (tip, manifest) = (batch.compute_tip(), log.get_manifest());
-    if !manifest.contains_point(tip.incarnation, tip.sequence, log.get_tip().sequence) {
+/// so a batch with records of this log's history is this log's. `manifest` lists the incarnations up to `last_sequence`.
+pub(crate) fn is_of_own_history(
+    manifest: &Manifest,
+    last_sequence: u64,
+    batch: &Batch<'_>,
+    read_header: impl FnOnce(Location) -> Result<Option<BatchHeader>, LogError>,
+) -> Result<bool, LogError> {
+    let tip = batch.compute_tip();
+    if !manifest.contains_point(tip.incarnation, tip.sequence, last_sequence) {
         return Ok(false);
     }
     let mut later_incarnations = manifest.incarnations.iter().filter(|listed| listed.id > tip.incarnation);
@@ -56,8 +65,7 @@ fn is_of_own_history(log: &Log, batch: &Batch<'_>) -> Result<bool, LogError> {
     if !manifest.segments.contains_key(&tip.next_batch.segment) {
         return Ok(false);
     }
-    let next_header = log.open_reader(tip.next_batch.segment)?.read_header(tip.next_batch.offset)?;
-    Ok(next_header.is_some_and(|header| {
+    Ok(read_header(tip.next_batch)?.is_some_and(|header| {
         header.first_sequence == tip.sequence + 1
             && [tip.incarnation, successor.id].contains(&header.incarnation)
     }))
@@ -68,8 +76,11 @@ fn is_of_own_history(log: &Log, batch: &Batch<'_>) -> Result<bool, LogError> {
 fn overwrite_batch(log: &Log, location: Location, bytes: &[u8], is_matched: bool) -> Result<bool, LogError> {
     let tag = SegmentTag::new(log.get_identity().salt, location.segment);
     let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else { return Ok(false) };
+    let read_header = |location: Location| log.open_reader(location.segment)?.read_header(location.offset);
     let is_own = match location.segment.is_head() {
-        true => is_matched || is_of_own_history(log, &batch)?,
+        true => {
+            is_matched || is_of_own_history(&log.get_manifest(), log.get_tip().sequence, &batch, read_header)?
+        }
         false => is_of_own_segment(log, &batch)?,
     };
     if !is_own {
@@ -138,12 +149,13 @@ impl LeaderReplicator {
     pub async fn serve_repairs(self: Arc<Self>, mut requests: UnboundedReceiver<RepairRequest>) {
         let mut repaired_segments = BTreeSet::new();
         while let Some((segment, responder)) = requests.recv().await {
-            let result = retry_while_exhausted(|| self.repair_segment(segment)).await;
+            let holder_addresses = Mutex::default();
+            let result = retry_while_exhausted(|| self.repair_segment(segment, &holder_addresses)).await;
             if let Err(error) = &result {
                 tracing::error!(%segment, %error, "cannot repair a segment from a follower");
             }
             if let Err(ReplicationError::Unreachable(_)) = result {
-                self.member.transfer_for_damage(segment).await;
+                self.member.transfer_for_damage(segment, &holder_addresses.into_inner()).await;
             }
             // The requests that queued during a repair report the same damage.
             let is_repaired =
@@ -159,7 +171,11 @@ impl LeaderReplicator {
 
     /// Returns the number of batches that it replaced. A batch that no follower supplies does not stop it, and is an
     /// error only if that number is 0.
-    async fn repair_segment(self: &Arc<Self>, segment: SegmentId) -> Result<usize> {
+    async fn repair_segment(
+        self: &Arc<Self>,
+        segment: SegmentId,
+        holder_addresses: &Mutex<BTreeSet<String>>,
+    ) -> Result<usize> {
         let log = self.engine.get_log();
         // Keeps the file from being recycled, which would turn a repair into damage.
         let pin = SegmentPin::new(log.get_directory(), PinHolder::Repair);
@@ -180,7 +196,7 @@ impl LeaderReplicator {
                 fail!(Refused, "offset {offset} stays damaged")
             }
             let location = Location { segment, offset };
-            match self.repair_batch(location).await {
+            match self.repair_batch(location, holder_addresses).await {
                 Ok(()) => {
                     (next_offset, repaired_offset, batch_count) =
                         (Some(offset), Some(offset), batch_count + 1)
@@ -242,20 +258,36 @@ impl LeaderReplicator {
         Some((reply.ok()?, false))
     }
 
-    async fn repair_batch(self: &Arc<Self>, location: Location) -> Result<()> {
+    /// Adds to `holder_addresses` the followers that may have the batch's records in another file, or in another version of
+    /// this one.
+    async fn repair_batch(
+        self: &Arc<Self>,
+        location: Location,
+        holder_addresses: &Mutex<BTreeSet<String>>,
+    ) -> Result<()> {
         let addresses: Vec<String> = self.state.lock().followers.keys().cloned().collect();
         // All are asked at once, so that a stalled one delays nothing.
         let fetch_batch = |address| async move { (address, self.fetch_batch(address, location).await) };
         let mut replies: FuturesUnordered<_> =
             addresses.iter().map(String::as_str).map(fetch_batch).collect();
-        let mut is_lost = true;
+        let (mut is_lost, mut holders) = (true, Vec::new());
         while let Some((address, reply)) = replies.next().await {
-            is_lost &= match (&reply, self.state.lock().followers.get(address)) {
+            let lacks_records = match (&reply, self.state.lock().followers.get(address)) {
                 (Some((Err(refusal), _)), Some(follower)) => {
                     proves_lack_of_records(follower, refusal, location)
                 }
                 _ => false,
             };
+            is_lost &= lacks_records;
+            let is_holder = !lacks_records
+                && matches!(
+                    reply,
+                    Some((
+                        Ok(_) | Err(ReplicationError::Refused(_) | ReplicationError::DamagedFile(_)),
+                        true
+                    ))
+                );
+            holders.extend(is_holder.then(|| address.to_owned()));
             let (Some((Ok(bytes), is_matched)), replicator) = (reply, self.clone()) else { continue };
             let job = move || Ok(overwrite_batch(replicator.engine.get_log(), location, &bytes, is_matched)?);
             if run_blocking(&self.member.environment, job).await? {
@@ -263,6 +295,7 @@ impl LeaderReplicator {
                 return Ok(());
             }
         }
+        holder_addresses.lock().extend(holders);
         if self.state.lock().is_unreplicated(location) {
             let log = self.engine.get_log();
             let error = LogError::from_corruption(

@@ -1,7 +1,7 @@
 //! Whether a start goes on without a damaged value that it keeps in memory.
 //!
-//! A single node always does. A member first fails, so that another member's intact copy is used. If there is none,
-//! `xalog-replication` accepts the damage and repeats the start.
+//! A single node always does. A member first fails. `xalog-replication` then writes another member's intact copy, or
+//! accepts the damage if there is none, and repeats the start.
 
 use std::collections::BTreeSet;
 
@@ -22,11 +22,17 @@ pub struct DamagedValue {
 /// Shared by the attempts of one start.
 #[derive(Debug, Default)]
 pub struct DamagedValues {
+    /// A learner's copy counts too.
+    has_other_copies: bool,
     accepted_batches: Mutex<BTreeSet<Location>>,
     refused_value: Mutex<Option<DamagedValue>>,
 }
 
 impl DamagedValues {
+    pub fn new(has_other_copies: bool) -> Self {
+        Self { has_other_copies, ..Self::default() }
+    }
+
     /// Returns the value at which the last attempt has failed, if it has failed at one.
     pub fn take_refused_value(&self) -> Option<DamagedValue> {
         self.refused_value.lock().take()
@@ -56,7 +62,8 @@ pub(crate) fn accept_damaged_value(
     value: Value,
     is_loss_permanent: bool,
 ) -> Result<bool, LogError> {
-    let (true, Value::Location { segment, offset, .. }) = (options.has_followers, value) else {
+    let (true, Value::Location { segment, offset, .. }) = (options.damaged_values.has_other_copies, value)
+    else {
         return Ok(true);
     };
     let batch = find_batch_start(directory, Location { segment: SegmentId(segment), offset })?;

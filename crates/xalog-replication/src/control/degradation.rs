@@ -71,6 +71,8 @@ impl HealthMonitor {
                 self.report.leader_delay = Some(self.report.peak_delay);
             }
             TransferCause::Unreachable => self.unreachable_transfer_count += 1,
+            // The successor's file transfer must replace the segment before the priority brings the leadership back.
+            TransferCause::Damage => {}
             _ => return,
         }
         self.suspend_priority();

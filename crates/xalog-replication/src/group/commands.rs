@@ -1,6 +1,6 @@
 //! The operator's requests to a member, and transfers of the leadership.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tokio::time::{sleep, timeout};
 use xalog_log::SegmentId;
@@ -194,14 +194,28 @@ impl GroupMember {
     /// Follows a failed repair. The followers may have the records of `segment` in other files, because they have cleaned
     /// it, or have not received it from the cleaner yet. A successor's file transfer then replaces it here. Every copy may
     /// be damaged, so a process tries this once for each segment.
-    pub(crate) async fn transfer_for_damage(self: &Arc<Self>, segment: SegmentId) {
-        // As a follower, this member may lose its admission to the damage, so the others must be a quorum.
+    /// `holder_addresses` are the followers whose replies show that they may have those records.
+    pub(crate) async fn transfer_for_damage(
+        self: &Arc<Self>,
+        segment: SegmentId,
+        holder_addresses: &BTreeSet<String>,
+    ) {
+        let successors = self.machine.lock().list_successors();
+        let holder = successors
+            .into_iter()
+            .filter(|successor| successor.has_caught_up && holder_addresses.contains(&successor.address))
+            .max_by_key(Successor::get_preference);
+        // As a follower, this member may lose its admission to the damage. Unless the others are a quorum, commits then
+        // wait for its repair, which only a successor with the records can complete.
         let is_needed = self.machine.lock().find_stop_objection().is_some();
-        if is_needed || !self.unrepaired_segments.lock().insert(segment) {
+        if (is_needed && holder.is_none()) || !self.unrepaired_segments.lock().insert(segment) {
             return;
         }
         tracing::warn!(%segment, "transferring the leadership, because no follower has supplied a damaged batch");
-        if let Err(error) = self.transfer_leadership(None, TransferCause::Damage).await {
+        if let Err(error) = self
+            .transfer_leadership(holder.as_ref().map(|holder| &*holder.address), TransferCause::Damage)
+            .await
+        {
             tracing::warn!(%segment, %error, "cannot transfer the leadership");
             self.unrepaired_segments.lock().remove(&segment);
         }

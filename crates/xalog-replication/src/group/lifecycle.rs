@@ -1,11 +1,17 @@
 //! Opens the directory as a follower or as the leader, in turns, and carries out the actions that use it.
 
+mod start_repair;
+
 use std::{convert::Infallible, sync::Arc};
 
 use tokio::time::sleep;
-use xalog_engine::{Engine, EngineOptions, Promotion, RecoveryProgress, StoreError};
+use xalog_engine::{
+    Engine, EngineOptions, Promotion, RecoveryProgress, StoreError,
+    replication::{DamagedValue, DamagedValues},
+};
 use xalog_log::{LogError, LogTip};
 
+use self::start_repair::{StartRepair, find_damaged_segment};
 use super::{Directory, GroupMember};
 use crate::{
     control::{Action, Event, LogReport, MemberRole, ReplicationPlan, StoredState},
@@ -17,7 +23,7 @@ use crate::{
     protocol::run_blocking,
     replicator::{LeaderReplicator, describe_engine},
     state::ReplicaState,
-    tuning::{STORE_RETRY_TICKS, TICK_INTERVAL},
+    tuning::{STORE_RETRY_TICKS, TAIL_REPAIR_INTERVAL, TICK_INTERVAL},
 };
 
 impl GroupMember {
@@ -41,7 +47,16 @@ impl GroupMember {
         if self.machine.lock().is_standalone() {
             let (state, has_state_files) = retry_while_exhausted(|| self.run_job(Self::read_state)).await?;
             if state.stored.is_sole_voter() {
-                return self.open_alone(state, has_state_files, options, progress).await;
+                let has_other_copies = state.stored.membership.members.len() > 1;
+                let damaged_values = Arc::new(DamagedValues::new(has_other_copies));
+                let options = EngineOptions { damaged_values, ..options.clone() };
+                match self.open_alone(state, has_state_files, options, progress.clone()).await {
+                    // The other members answer only the winner of an election.
+                    Err(error) if has_other_copies && find_damaged_segment(&error).is_some() => {
+                        tracing::warn!(%error, "asking the other members for the damaged batch")
+                    }
+                    result => return result,
+                }
             }
         }
         let mut damage = self.tail_damage.lock().take();
@@ -240,13 +255,14 @@ impl GroupMember {
         let options = EngineOptions {
             incarnation: Some(epoch),
             has_followers: plan.needs_followers(),
-            damaged_values: Arc::default(),
+            damaged_values: Arc::new(DamagedValues::new(!plan.followers.is_empty())),
             ..options.clone()
         };
         let mut damaged_segments = follower.replica.repair_requests.lock().list_segments();
         // Damage since the election must not pass for a torn tail in a later attempt, which opens the log again.
-        let agreed_sequence =
-            follower.replica.get_tip().map_or(0, |tip| tip.sequence).max(options.agreed_sequence);
+        let elected_tip = follower.replica.get_reached_tip();
+        let agreed_sequence = elected_tip.map_or(0, |tip| tip.sequence).max(options.agreed_sequence);
+        let mut repair = StartRepair::new(self, &plan, elected_tip);
         let mut follower = Some(follower);
         let engine = loop {
             let (follower, progress) = (follower.take(), progress.clone());
@@ -255,18 +271,48 @@ impl GroupMember {
                 let promotion = follower.map(|follower| follower.close_for_leadership()).transpose()?;
                 member.recover_engine(attempt_options, &progress, promotion.flatten())
             };
-            match (self.run_job(job).await, options.damaged_values.take_refused_value()) {
-                (Err(error), Some(value)) if self.is_value_lost(&plan, value).await => {
-                    tracing::error!(%error, "starting without a damaged value, because no member has supplied its batch");
-                    options.damaged_values.accept_batch(value.batch);
-                    damaged_segments.push(value.batch.segment);
-                }
-                (result, _) => break result?,
+            let error = match self.run_job(job).await {
+                Ok(engine) => break engine,
+                Err(error) => error,
+            };
+            let refused_value = options.damaged_values.take_refused_value();
+            if let Some(value) = self.resolve_damage(&mut repair, &plan, error, refused_value).await? {
+                options.damaged_values.accept_batch(value.batch);
+                damaged_segments.push(value.batch.segment);
             }
         };
         self.start_leadership(&engine, plan).await;
         self.transport.spawn(Box::pin(engine.clone().repair_known_damage(damaged_segments)));
         Ok(engine)
+    }
+
+    /// Follows an attempt to open the engine that has failed with `error`, at `refused_value` if there is one. Returns
+    /// `error` unless another attempt can get further, and otherwise the value that this attempt must do without.
+    async fn resolve_damage(
+        &self,
+        repair: &mut StartRepair<'_>,
+        plan: &ReplicationPlan,
+        error: ReplicationError,
+        refused_value: Option<DamagedValue>,
+    ) -> Result<Option<DamagedValue>> {
+        while !repair.repair_segment(&error).await? {
+            let Some(value) = refused_value else { return Err(error) };
+            let has_successor = plan.membership.has_several_voters();
+            if !(has_successor || value.is_loss_permanent) || self.is_value_lost(plan, value).await {
+                tracing::error!(%error, "starting without a damaged value, because no member has supplied its batch");
+                return Ok(Some(value));
+            }
+            if has_successor {
+                return Err(error);
+            }
+            tracing::error!(%error, "waiting for a member that may have the damaged value; see \"Corruption\" in docs/runbook.md");
+            tokio::select! {
+                biased;
+                error = self.wait_for_step_down(plan.membership.version.epoch) => return Err(error.into()),
+                () = sleep(TAIL_REPAIR_INTERVAL) => {}
+            }
+        }
+        Ok(None)
     }
 
     /// Ends the leadership with the engine, and the engine with the leadership.

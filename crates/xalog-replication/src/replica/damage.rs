@@ -17,7 +17,8 @@ use xalog_log::{
 use super::{Content, Replica};
 use crate::{
     error::{ReplicationError, Result},
-    file_set::{FileEntry, StoreFiles, catch_file_damage},
+    file_set::{FileEntry, StoreFiles, catch_file_damage, find_readable_header},
+    repair::find_next_header_offset,
 };
 
 /// Bounds the memory of [`LogScanner::read_batches_after`]. A longer tail has a settled header, and is not discarded.
@@ -139,6 +140,35 @@ impl LogScanner<'_> {
     pub(super) fn read_header(&self, location: Location) -> Result<Option<BatchHeader>, LogError> {
         let Some(mut reader) = self.open_segment(location.segment)? else { return Ok(None) };
         Ok(self.catch_damage(reader.read_header(location.offset))?.flatten())
+    }
+
+    pub(super) fn find_next_header_offset(&self, location: Location) -> Result<Option<u32>, LogError> {
+        let Some(mut reader) = self.open_segment(location.segment)? else { return Ok(None) };
+        find_next_header_offset(&mut reader, location.offset)
+    }
+
+    /// The first valid header after `location`, in its head segment or in the next.
+    pub(super) fn find_later_header(&self, location: Location) -> Result<Option<BatchHeader>, LogError> {
+        if let Some(offset) = self.find_next_header_offset(location)? {
+            return self.read_header(Location { offset, ..location });
+        }
+        let Some(mut reader) = self.open_segment(location.segment.get_successor())? else { return Ok(None) };
+        find_readable_header(&mut reader)
+    }
+
+    /// One incarnation writes all of a sealed segment.
+    pub(super) fn is_of_own_sealed_segment(&self, batch: &Batch<'_>) -> Result<bool, LogError> {
+        let Some(mut reader) = self.open_segment(batch.location.segment)? else { return Ok(false) };
+        Ok(find_readable_header(&mut reader)?
+            .is_some_and(|header| header.incarnation == batch.header.incarnation))
+    }
+
+    /// Whether the file covers the extent of `batch`, and has no intact batch there. Writing to a truncated file would hide
+    /// that later batches are missing.
+    pub(super) fn has_damaged_extent(&self, batch: &Batch<'_>) -> Result<bool, LogError> {
+        let Some(mut reader) = self.open_segment(batch.location.segment)? else { return Ok(false) };
+        Ok(reader.get_file_length() >= batch.location.offset as usize + batch.bytes.len()
+            && self.read_intact_batch(&mut reader, batch.location.offset)?.is_none())
     }
 
     /// Returns `None` unless an intact batch starts at `location`, which may be in any segment.

@@ -1,9 +1,11 @@
 //! Replaces the damaged batches that keep a copy's log from opening.
 
-use xalog_log::{Batch, IoAction, IoContext, Location, SegmentId, batch::SegmentTag};
+use xalog_log::{
+    Batch, IoAction, IoContext, Location, LogTip, SegmentId, batch::SegmentTag, read_synced_position,
+};
 
 use super::{Content, Replica, open_log};
-use crate::error::Result;
+use crate::{error::Result, repair::is_of_own_history};
 
 impl Replica {
     /// The first location after the checkpoint without an intact batch. `None` unless the copy is damaged.
@@ -28,29 +30,72 @@ impl Replica {
         tip.map(|tip| self.skip_intact_batches(tip.next_batch)).transpose()
     }
 
-    /// Has no effect unless `bytes` are the batch that this copy had at `location`. It then opens the log again, as a
-    /// restart would. Returns whether that batch has become intact.
-    pub(crate) fn restore_batch(&self, location: Location, bytes: &[u8]) -> Result<bool> {
-        let (lock, _guard) = (self.lock.read(), self.removed_segments.lock());
-        let (Some(_), Some(_), Some(identity)) = (&*lock, self.get_damage(), self.get_identity()) else {
-            return Ok(false);
-        };
-        let (tag, scanner) = (SegmentTag::new(identity.salt, location.segment), self.create_scanner());
+    /// Returns the first damaged batch from `start` to `tip` or the end of the segment, and the offset of the next valid
+    /// header.
+    pub(crate) fn find_segment_damage(
+        &self,
+        start: Location,
+        tip: Option<LogTip>,
+    ) -> Result<Option<(Location, Option<u32>)>> {
+        let end = tip.map(|tip| tip.next_batch).filter(|end| end.segment == start.segment);
+        let (scanner, end_offset) = (self.create_scanner(), end.map_or(u32::MAX, |end| end.offset));
+        let mut location = start;
+        while location.offset < end_offset {
+            match scanner.read_header(location)? {
+                Some(header) if scanner.read_batch_bytes(location)?.is_some() => match header.ends_segment {
+                    true => break,
+                    false => location.offset += header.get_batch_length() as u32,
+                },
+                _ => return Ok(Some((location, scanner.find_next_header_offset(location)?))),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether `batch` is the one that this damaged copy had at its location. A deposed leader may have another there.
+    fn is_own_batch(&self, batch: &Batch<'_>, salt: u64) -> Result<bool> {
+        let (scanner, location) = (self.create_scanner(), batch.location);
+        // An incarnation writes each location once, and a log with one of its batches has all of its earlier ones.
+        if let Some(header) = scanner.read_header(location)? {
+            return Ok(header.incarnation == batch.header.incarnation);
+        }
+        if !location.segment.is_head() {
+            return Ok(scanner.is_of_own_sealed_segment(batch)?);
+        }
+        if scanner
+            .find_later_header(location)?
+            .is_some_and(|header| header.incarnation == batch.header.incarnation)
+        {
+            return Ok(true);
+        }
+        let Some(manifest) = self.get_manifest() else { return Ok(false) };
+        let (file_system, tip) = (&*self.files.environment.file_system, batch.compute_tip());
+        // After the last record that is known to be synced, a marker may be of an incarnation that is not listed yet.
+        let required_sequence = tip.sequence + u64::from(batch.header.body_length == 0);
+        let position = read_synced_position(file_system, &self.files.log_directory, salt, &manifest)?;
+        Ok(position.is_some_and(|position| {
+            position.incarnation == tip.incarnation && position.sequence >= required_sequence
+        }) || (manifest.synced_sequence >= required_sequence
+            && is_of_own_history(&manifest, manifest.synced_sequence, batch, |location| {
+                scanner.read_header(location)
+            })?))
+    }
+
+    /// Has no effect unless `bytes` are the batch that this damaged copy had at `location`. Returns whether it has
+    /// written them.
+    pub(crate) fn overwrite_damaged_batch(&self, location: Location, bytes: &[u8]) -> Result<bool> {
+        let (Some(_), Some(identity)) = (self.get_damage(), self.get_identity()) else { return Ok(false) };
+        let tag = SegmentTag::new(identity.salt, location.segment);
         let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else {
             return Ok(false);
         };
-        // An incarnation writes each location once, and a log with one of its batches has all of its earlier ones.
-        let own_header = match scanner.read_header(location)? {
-            None => scanner.read_header(batch.compute_tip().next_batch)?,
-            header => header,
-        };
-        if own_header.is_none_or(|header| header.incarnation != batch.header.incarnation)
-            || scanner.read_batch_bytes(location)?.is_some()
+        let path = self.files.log_directory.join(location.segment.to_string());
+        if !self.is_own_batch(&batch, identity.salt)?
+            || !self.create_scanner().has_damaged_extent(&batch)?
             || self.staging.is_marked_incomplete()?
         {
             return Ok(false);
         }
-        let path = self.files.log_directory.join(location.segment.to_string());
         let file =
             self.files.environment.file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?;
         let write_result =
@@ -58,6 +103,17 @@ impl Replica {
         let sync_result = file.sync().with_path(IoAction::Sync, &path);
         // Also after an error, because the cache outlives the process.
         write_result.and(sync_result).and(file.drop_cache().with_path(IoAction::Evict, &path))?;
+        Ok(true)
+    }
+
+    /// [`Self::overwrite_damaged_batch`], after which it opens the log again, as a restart would. Returns whether that
+    /// batch has become intact.
+    pub(crate) fn restore_batch(&self, location: Location, bytes: &[u8]) -> Result<bool> {
+        let (lock, _guard) = (self.lock.read(), self.removed_segments.lock());
+        let scanner = self.create_scanner();
+        if lock.is_none() || !self.overwrite_damaged_batch(location, bytes)? {
+            return Ok(false);
+        }
         self.files.forget_headers();
         let reopened = open_log(&self.files)?;
         // Further damage to the last batch may pass for a torn write.

@@ -46,10 +46,9 @@ async fn read_rows(fixture: &mut Fixture) -> (Response, usize) {
     unreachable!("the range has no end")
 }
 
-#[test]
-fn successor_serves_the_rows_of_a_damaged_cleaner_output() {
+fn check_rows_of_damaged_cleaner_output(voter_count: usize) {
     let has_election = Cell::new(false);
-    run_schedule(async |mut fixture| {
+    run_schedule_with(voter_count, async |mut fixture| {
         let path = clean_rows(&fixture.leader_engine).await;
         fixture.processes[LEADER_INDEX].host.disk.flip_bit(path, 1000, 0);
         let (response, election_count) = read_rows(&mut fixture).await;
@@ -59,6 +58,76 @@ fn successor_serves_the_rows_of_a_damaged_cleaner_output() {
         has_election.set(has_election.get() || election_count > 0);
     });
     assert!(has_election.get());
+}
+
+#[test]
+fn successor_serves_the_rows_of_a_damaged_cleaner_output() {
+    check_rows_of_damaged_cleaner_output(MEMBER_COUNT);
+}
+
+#[test]
+fn the_other_of_two_voters_serves_the_rows_of_a_damaged_cleaner_output() {
+    check_rows_of_damaged_cleaner_output(2);
+}
+
+/// Makes the only header of a new sealed segment unreadable on the leader, once the followers have that segment.
+async fn damage_only_header_of_sealed_segment(fixture: &Fixture) {
+    let path = clean_rows(&fixture.leader_engine).await;
+    sleep(Duration::from_secs(5)).await;
+    let log = fixture.leader_engine.get_log();
+    let segment = log.list_segments().into_iter().find(|segment| log.get_segment_path(*segment) == path);
+    let mut reader = log.open_reader(segment.unwrap()).unwrap();
+    let offsets = (0..reader.get_file_length() as u32).step_by(BLOCK_SIZE);
+    for offset in Vec::from_iter(offsets.filter(|offset| reader.read_header(*offset).unwrap().is_some())) {
+        let leader_index = (0..2).find(|index| fixture.get_report(*index).role == MemberRole::Leader);
+        fixture.processes[leader_index.unwrap()].host.disk.make_block_unreadable(&path, offset.into());
+    }
+}
+
+async fn assert_rows_are_intact(fixture: &mut Fixture) -> usize {
+    let (response, election_count) = read_rows(fixture).await;
+    let Response::Read(response) = response else { panic!("seed {}: {response:?}", fixture.seed) };
+    assert!(response.results.iter().all(|result| result.value == Some(vec![1; 7000])));
+    election_count
+}
+
+#[test]
+fn the_preferred_of_two_voters_leads_again_after_the_repair_of_a_sealed_segment_without_a_header() {
+    run_schedule_with(2, async |mut fixture| {
+        fixture.preferred_index = Some(RETAINED_INDEX);
+        fixture.restart_process(RETAINED_INDEX);
+        let wait_for_preferred_leader = async |fixture: &mut Fixture| {
+            while fixture.get_report(RETAINED_INDEX).role != MemberRole::Leader {
+                sleep(POLL_INTERVAL).await;
+            }
+            fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
+        };
+        wait_for_preferred_leader(&mut fixture).await;
+        damage_only_header_of_sealed_segment(&fixture).await;
+        assert_eq!(assert_rows_are_intact(&mut fixture).await, 1);
+        wait_for_preferred_leader(&mut fixture).await;
+        assert_eq!(assert_rows_are_intact(&mut fixture).await, 0);
+    });
+}
+
+/// The process at index 1 is the learner of a sole voter, which does not list it in `--peer`.
+fn run_with_learner(schedule: impl AsyncFn(Fixture)) {
+    run_schedule_with(1, async |fixture| {
+        fixture.run_command(ControlRequest::AddLearner(format_address(1))).await;
+        fixture.wait_for_members(&[0, 1]).await;
+        schedule(fixture).await;
+    });
+}
+
+/// An open bug: see `journal/bugs/k35-damaged-cleaner-output.md`.
+#[test]
+#[should_panic(expected = "DataCorrupted")]
+fn a_sole_voter_serves_the_rows_of_a_damaged_cleaner_output_from_its_learner() {
+    run_with_learner(async |mut fixture| {
+        let path = clean_rows(&fixture.leader_engine).await;
+        fixture.processes[LEADER_INDEX].host.disk.flip_bit(path, 1000, 0);
+        assert_rows_are_intact(&mut fixture).await;
+    });
 }
 
 #[test]
@@ -143,12 +212,62 @@ fn restart_with_damage(fixture: &mut Fixture, locations: &[&[Location]], offset:
     }
 }
 
+/// A sole voter gets a learner.
 fn run_without_checkpoints(voter_count: usize, schedule: impl AsyncFn(Fixture)) {
-    run_schedule_with(voter_count, async |fixture| {
+    let run_without_checkpoints = async |fixture: Fixture| {
         sleep(Duration::from_secs(5)).await;
         let _hold = fixture.processes[LEADER_INDEX].host.scheduler.hold_point("checkpoint.before_cut");
         sleep(Duration::from_secs(2)).await;
         schedule(fixture).await;
+    };
+    match voter_count {
+        1 => run_with_learner(run_without_checkpoints),
+        _ => run_schedule_with(voter_count, run_without_checkpoints),
+    }
+}
+
+#[test]
+fn a_sole_voter_repairs_its_tail_from_its_learner() {
+    for offset in [HEADER_OFFSET, RECORD_OFFSET] {
+        run_without_checkpoints(1, async |mut fixture| {
+            let tail = write_tail(&fixture, 4).await;
+            restart_with_damage(&mut fixture, &[&[tail[0], tail[2], tail[3]]], offset);
+            let engine = fixture.later_leaderships.select_next_some().await.engine;
+            for index in 0..6 {
+                assert_row_exists(&engine, &format!("tail {index}")).await;
+            }
+            fixture.wait_for_members(&[0, 1]).await;
+        });
+    }
+}
+
+#[test]
+fn a_sole_voter_repairs_its_zeroed_last_batch_from_its_learner() {
+    run_without_checkpoints(1, async |mut fixture| {
+        commit_value(&fixture.leader_engine, "last", 100).await;
+        let (log, disk) = (fixture.leader_engine.get_log(), fixture.copy_disk(LEADER_INDEX));
+        let tip = log.get_tip();
+        while fixture.get_report(1).last_sequence < tip.sequence {
+            sleep(POLL_INTERVAL).await;
+        }
+        let path = log.get_segment_path(tip.last_batch.segment);
+        let mut bytes = disk.read_file(&path);
+        bytes[tip.last_batch.offset as usize..].fill(0);
+        disk.write_file(&path, &bytes);
+        fixture.start_process(LEADER_INDEX, &disk);
+        assert_row_exists(&fixture.later_leaderships.select_next_some().await.engine, "last").await;
+    });
+}
+
+#[test]
+fn a_group_elects_if_each_copy_has_lost_the_headers_of_consecutive_batches() {
+    run_without_checkpoints(2, async |mut fixture| {
+        let tail = write_tail(&fixture, 5).await;
+        restart_with_damage(&mut fixture, &[&tail[..3], &tail[3..]], HEADER_OFFSET);
+        let engine = fixture.later_leaderships.select_next_some().await.engine;
+        for index in 0..7 {
+            assert_row_exists(&engine, &format!("tail {index}")).await;
+        }
     });
 }
 
@@ -266,13 +385,16 @@ async fn run_branch(
 }
 
 /// Has the cleaner move every value, and restarts each member without its index. The first `damaged_count` get a
-/// flipped bit in each copy of `pattern`. Returns once a leader serves.
-async fn rebuild_with_damaged_value(fixture: &mut Fixture, pattern: &[u8], damaged_count: usize) {
+/// flipped bit in each copy of `pattern`.
+async fn restart_with_damaged_value(fixture: &mut Fixture, pattern: &[u8], damaged_count: usize) {
     clean_rows(&fixture.leader_engine).await;
     fixture.leader_engine.write_checkpoint().await.unwrap();
     sleep(Duration::from_secs(10)).await;
-    for (index, disk) in
-        Vec::from_iter((0..MEMBER_COUNT).map(|index| fixture.copy_disk(index))).iter().enumerate()
+    for (index, disk) in Vec::from_iter(
+        (0..fixture.processes[0].member.list_members().members.len()).map(|index| fixture.copy_disk(index)),
+    )
+    .iter()
+    .enumerate()
     {
         let mut flip_count = 0;
         for path in disk.list_files("/data/log").into_iter().filter(|_| index < damaged_count) {
@@ -286,55 +408,92 @@ async fn rebuild_with_damaged_value(fixture: &mut Fixture, pattern: &[u8], damag
         disk.list_files("/data/index").iter().for_each(|path| disk.delete_file(path));
         fixture.start_process(index, disk);
     }
+}
+
+async fn wait_for_next_leader(fixture: &mut Fixture) {
     fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
     fixture.commit_on_leader("after the restart").await;
+}
+
+/// Runs `schedule` with each number of damaged copies, and with each member as the first candidate. Its arguments are
+/// that number, and whether a copy is intact.
+fn run_with_damaged_copies(schedule: impl AsyncFn(Fixture, usize, bool)) {
+    for damaged_count in 1..=MEMBER_COUNT {
+        run_schedule(async |mut fixture| {
+            fixture.preferred_index = Some(fixture.seed as usize % (MEMBER_COUNT + 1));
+            schedule(fixture, damaged_count, damaged_count < MEMBER_COUNT).await
+        });
+    }
+    for damaged_count in 1..=2 {
+        run_with_learner(async |fixture| schedule(fixture, damaged_count, damaged_count == 1).await);
+    }
 }
 
 #[test]
 fn a_group_serves_with_damaged_details_of_a_heuristic_decision_and_prefers_an_intact_copy() {
     const REASON: &str = "a recognizable reason";
-    for damaged_count in [1, MEMBER_COUNT] {
-        run_schedule(async |mut fixture| {
-            let engine = &fixture.leader_engine;
-            let xid = run_branch(engine, "in doubt", build_put(b"key", b""), Completion::Prepare).await;
-            run_request(engine, build_decision(xid, true, Some(REASON.into()))).await;
-            rebuild_with_damaged_value(&mut fixture, REASON.as_bytes(), damaged_count).await;
-            let response = run_request(&fixture.leader_engine, build_recover(10)).await;
-            let Response::Recover(response) = response else { panic!("{response:?}") };
-            assert_eq!(response.heuristic_branches.len(), 1);
-            assert_eq!(
-                format!("{response:?}").contains(REASON),
-                damaged_count < MEMBER_COUNT,
-                "{response:?}"
-            );
-        });
+    run_with_damaged_copies(async |mut fixture, damaged_count, has_intact_copy| {
+        let engine = &fixture.leader_engine;
+        let xid = run_branch(engine, "in doubt", build_put(b"key", b""), Completion::Prepare).await;
+        run_request(engine, build_decision(xid, true, Some(REASON.into()))).await;
+        restart_with_damaged_value(&mut fixture, REASON.as_bytes(), damaged_count).await;
+        wait_for_next_leader(&mut fixture).await;
+        let response = run_request(&fixture.leader_engine, build_recover(10)).await;
+        let Response::Recover(response) = response else { panic!("{response:?}") };
+        assert_eq!(response.heuristic_branches.len(), 1);
+        assert_eq!(format!("{response:?}").contains(REASON), has_intact_copy, "{response:?}");
+    });
+}
+
+const INITIAL_VALUE: i64 = 0x0123_4567_89ab_cdef;
+
+/// Returns the branch that holds the counter.
+async fn restart_with_damaged_counter(fixture: &mut Fixture, damaged_count: usize) -> Xid {
+    let (engine, increment) = (&fixture.leader_engine, |delta| build_increment(COUNTER, delta, None, None));
+    run_branch(engine, "first", increment(INITIAL_VALUE - 1), Completion::Commit).await;
+    let xid = run_branch(engine, "holder", increment(5), Completion::Prepare).await;
+    run_branch(engine, "later", increment(1), Completion::Commit).await;
+    restart_with_damaged_value(fixture, &INITIAL_VALUE.to_be_bytes(), damaged_count).await;
+    xid
+}
+
+async fn check_counter_after_commit(fixture: &mut Fixture, xid: Xid, has_intact_copy: bool) {
+    wait_for_next_leader(fixture).await;
+    let engine = &fixture.leader_engine;
+    let response = run_request(engine, build_decision(xid, true, None)).await;
+    assert!(matches!(response, Response::Commit(_)), "{response:?}");
+    assert_row_exists(engine, "0").await;
+    match run_request(engine, build_read(vec![build_get(COUNTER, false)])).await {
+        Response::Read(response) if has_intact_copy => {
+            assert_eq!(response.results[0].value, Some((INITIAL_VALUE + 5).to_be_bytes().into()))
+        }
+        Response::Error(error) if !has_intact_copy => assert_eq!(error.code(), ErrorCode::DataCorrupted),
+        response => panic!("seed {}: {response:?}", fixture.seed),
     }
 }
 
 #[test]
 fn a_group_decides_the_holder_of_a_damaged_counter_and_prefers_an_intact_copy() {
-    const INITIAL_VALUE: i64 = 0x0123_4567_89ab_cdef;
-    for damaged_count in [1, MEMBER_COUNT] {
-        run_schedule(async |mut fixture| {
-            let (engine, increment) =
-                (&fixture.leader_engine, |delta| build_increment(COUNTER, delta, None, None));
-            run_branch(engine, "first", increment(INITIAL_VALUE - 1), Completion::Commit).await;
-            let xid = run_branch(engine, "holder", increment(5), Completion::Prepare).await;
-            run_branch(engine, "later", increment(1), Completion::Commit).await;
-            rebuild_with_damaged_value(&mut fixture, &INITIAL_VALUE.to_be_bytes(), damaged_count).await;
-            let engine = &fixture.leader_engine;
-            let response = run_request(engine, build_decision(xid, true, None)).await;
-            assert!(matches!(response, Response::Commit(_)), "{response:?}");
-            assert_row_exists(engine, "0").await;
-            match run_request(engine, build_read(vec![build_get(COUNTER, false)])).await {
-                Response::Read(response) if damaged_count < MEMBER_COUNT => {
-                    assert_eq!(response.results[0].value, Some((INITIAL_VALUE + 5).to_be_bytes().into()))
-                }
-                Response::Error(error) if damaged_count == MEMBER_COUNT => {
-                    assert_eq!(error.code(), ErrorCode::DataCorrupted)
-                }
-                response => panic!("seed {}: {response:?}", fixture.seed),
+    run_with_damaged_copies(async |mut fixture, damaged_count, has_intact_copy| {
+        let xid = restart_with_damaged_counter(&mut fixture, damaged_count).await;
+        check_counter_after_commit(&mut fixture, xid, has_intact_copy).await;
+    });
+}
+
+#[test]
+fn a_sole_voter_with_a_damaged_counter_waits_until_its_learner_answers_or_is_empty() {
+    for has_intact_copy in [true, false] {
+        run_with_learner(async |mut fixture| {
+            let xid = restart_with_damaged_counter(&mut fixture, 1).await;
+            fixture.isolate_member(1);
+            let leadership =
+                timeout(Duration::from_secs(15), fixture.later_leaderships.select_next_some()).await;
+            assert!(leadership.is_err(), "seed {} has not waited for the learner", fixture.seed);
+            if !has_intact_copy {
+                fixture.start_process(1, &SimulatedDisk::new(fixture.seed));
             }
+            fixture.partition_members(&[]);
+            check_counter_after_commit(&mut fixture, xid, has_intact_copy).await;
         });
     }
 }

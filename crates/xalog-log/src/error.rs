@@ -112,3 +112,14 @@ impl<T> IoContext<T> for io::Result<T> {
         self.map_err(|cause| LogError::Io { action, path: path.into(), cause: Arc::new(cause) })
     }
 }
+
+/// With `is_tolerated`, returns `None` for a read that the device has failed.
+pub(crate) fn catch_failed_read<T>(
+    result: Result<T, LogError>,
+    is_tolerated: bool,
+) -> Result<Option<T>, LogError> {
+    match result {
+        Err(error) if is_tolerated && error.is_failed_read() && !error.is_resource_exhausted() => Ok(None),
+        result => result.map(Some),
+    }
+}

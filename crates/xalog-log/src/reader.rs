@@ -11,7 +11,7 @@ use xalog_platform::file_system::{File, ReadMode};
 use crate::{
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag, copy},
     checksum_seed::ChecksumSeed,
-    error::{IoAction, IoContext, LogError, retry_failed_read},
+    error::{IoAction, IoContext, LogError, catch_failed_read, retry_failed_read},
     record::Record,
     replication::LogTip,
     segment::{Location, SegmentId},
@@ -285,11 +285,22 @@ impl SegmentReader {
         offsets.try_for_each(|offset| self.load_range(offset, BLOCK_SIZE, READ_SIZE).map(drop))
     }
 
-    pub(crate) fn scan_remainder(&mut self, start_offset: u32) -> Result<Remainder, LogError> {
+    /// With `is_end_proven`, an unreadable block counts as written.
+    pub(crate) fn scan_remainder(
+        &mut self,
+        start_offset: u32,
+        is_end_proven: bool,
+    ) -> Result<Remainder, LogError> {
         let mut remainder =
             Remainder { has_later_batch: false, written_end: start_offset, copied_batch: None };
         let mut offset = start_offset;
-        while let Some(index) = self.load_range(offset as usize, BLOCK_SIZE, READ_SIZE)? {
+        while offset as usize + BLOCK_SIZE <= self.file_length {
+            let result = self.load_range(offset as usize, BLOCK_SIZE, READ_SIZE);
+            let Some(index) = catch_failed_read(result, is_end_proven)?.flatten() else {
+                offset += BLOCK_SIZE as u32;
+                remainder.written_end = remainder.written_end.max(offset);
+                continue;
+            };
             let block = &self.buffer[index..index + BLOCK_SIZE];
             if offset > start_offset && self.tag.is_sync_stamp(block, offset) {
                 remainder.has_later_batch = true;
@@ -313,7 +324,8 @@ impl SegmentReader {
                     break;
                 }
                 if remainder.copied_batch.is_none() {
-                    let bytes = self.read_copy(offset, header.get_batch_length(), start_offset)?;
+                    let result = self.read_copy(offset, header.get_batch_length(), start_offset);
+                    let bytes = catch_failed_read(result, is_end_proven)?.flatten();
                     remainder.copied_batch = bytes.map(|bytes| (header, bytes));
                 }
             }

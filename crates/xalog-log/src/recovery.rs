@@ -13,9 +13,9 @@ use xalog_platform::{
 };
 
 use crate::{
-    batch::BatchHeader,
+    batch::{BLOCK_SIZE, BatchHeader},
     directory::LogDirectory,
-    error::{IoAction, IoContext, LogError},
+    error::{IoAction, IoContext, LogError, catch_failed_read, retry_failed_read},
     format::MIN_ACTIVE_FORMAT,
     log::{Log, LogOptions},
     manifest::{Incarnation, MANIFEST_FILE_NAME, Manifest},
@@ -159,7 +159,8 @@ impl RecoveringLog {
             if is_later_head_used || !segment.is_head() {
                 segments.push((segment, length));
             } else {
-                is_later_head_used = is_segment_used(&self.directory, segment)?;
+                // The replay of the remaining segments meets an unreadable block again.
+                is_later_head_used = is_segment_used(&self.directory, segment, true)?;
             }
         }
         segments.reverse();
@@ -344,8 +345,13 @@ impl LogDirectory {
         let path = self.get_segment_path(location.segment);
         let file = self.open_head_for_writing(location.segment)?;
         let mut bytes = vec![0; length as usize];
-        file.read_at(&mut bytes, location.offset.into(), ReadMode::Blocking)
-            .with_path(IoAction::Read, &path)?;
+        for (offset, block) in (location.offset..).step_by(BLOCK_SIZE).zip(bytes.chunks_mut(BLOCK_SIZE)) {
+            let result = retry_failed_read(|| file.read_at(block, offset.into(), ReadMode::Blocking));
+            if catch_failed_read(result.with_path(IoAction::Read, &path), true)?.is_none() {
+                tracing::warn!(path = %path.display(), offset, "overwriting an unreadable block after the end of the log; check the device");
+                block.fill(0);
+            }
+        }
         let copy_path =
             path.with_extension(format!("{}-{:08x}.torn", location.offset, crc32c::crc32c(&bytes)));
         let saved_to = match metadata_file::replace(file_system, &copy_path, &bytes) {
@@ -365,8 +371,13 @@ fn list_later_heads(manifest: &Manifest, segment: SegmentId) -> impl Iterator<It
     later_segments.map(|(segment, _)| *segment).filter(|segment| segment.is_head())
 }
 
-fn is_segment_used(directory: &LogDirectory, segment: SegmentId) -> Result<bool, LogError> {
-    Ok(directory.open_reader(segment)?.read_header(0)?.is_some())
+fn is_segment_used(
+    directory: &LogDirectory,
+    segment: SegmentId,
+    is_unreadable_unused: bool,
+) -> Result<bool, LogError> {
+    let header = directory.open_reader(segment)?.read_header(0);
+    Ok(catch_failed_read(header, is_unreadable_unused)?.flatten().is_some())
 }
 
 /// After a process crash the tail may be in the page cache only. After a failed sync the cache
@@ -381,7 +392,8 @@ fn open_synced_file(
     let file = directory.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
     // A batch in the next segment proves that this one is synced to its end.
     let successor = segment.get_successor();
-    let is_last = !(manifest.segments.contains_key(&successor) && is_segment_used(directory, successor)?);
+    let is_last =
+        !(manifest.segments.contains_key(&successor) && is_segment_used(directory, successor, true)?);
     if is_last {
         file.sync().with_path(IoAction::Sync, &path)?;
         file.drop_cache().with_path(IoAction::Evict, &path)?;
@@ -417,9 +429,13 @@ impl<'a> Replay<'a> {
         let mut reader = self.open_synced_reader(segment)?;
         loop {
             let offset = self.cursor.end.next_batch.offset;
-            if !reader.read_batch(offset)?.is_some_and(|batch| batch.is_intact()) {
-                let remainder = reader.scan_remainder(offset)?;
-                if !remainder.has_later_batch && !self.is_sync_recorded_elsewhere()? {
+            let result = reader.read_batch(offset).map(|batch| batch.is_some_and(|batch| batch.is_intact()));
+            if !matches!(result, Ok(true)) {
+                // An unreadable block may otherwise hide an acknowledged batch.
+                let is_end_proven = self.cursor.end.tip.is_some_and(|tip| self.directory.is_end_proven(tip));
+                catch_failed_read(result, is_end_proven)?;
+                let remainder = reader.scan_remainder(offset, is_end_proven)?;
+                if !remainder.has_later_batch && !self.is_sync_recorded_elsewhere(is_end_proven)? {
                     let location = self.cursor.end.next_batch;
                     // Each incarnation starts with a marker, which has no copy.
                     let continues_log = |(header, _): &(BatchHeader, _)| {
@@ -463,12 +479,12 @@ impl<'a> Replay<'a> {
 
     /// Whether the caller's position, the manifest or a later segment proves that the batch at
     /// `next_batch` was synced.
-    fn is_sync_recorded_elsewhere(&self) -> Result<bool, LogError> {
+    fn is_sync_recorded_elsewhere(&self, is_end_proven: bool) -> Result<bool, LogError> {
         if self.cursor.next_sequence.is_none_or(|sequence| sequence <= self.manifest.synced_sequence) {
             return Ok(true);
         }
         for segment in list_later_heads(self.manifest, self.cursor.end.next_batch.segment) {
-            if is_segment_used(self.directory, segment)? {
+            if is_segment_used(self.directory, segment, is_end_proven)? {
                 return Ok(true);
             }
         }

@@ -17,9 +17,11 @@ use crate::{
     batch::BLOCK_SIZE,
     directory::LogDirectory,
     error::{IoAction, IoContext, LogError, retry_failed_read},
-    manifest::Manifest,
+    format::MIN_ACTIVE_FORMAT,
+    manifest::{Manifest, REPLICATED_PROPERTY},
     metadata_file,
     record::{read_u32, read_u64},
+    replication::LogTip,
 };
 
 pub const SYNCED_POSITION_FILE_NAME: &str = "synced";
@@ -149,6 +151,18 @@ pub fn read_synced_position(
 }
 
 impl LogDirectory {
+    /// Whether a log that ends at `tip` provably has every batch that was acknowledged, and the first of the last
+    /// incarnation. The other slot could have a later position, and followers' confirmations and release 0.3.0 record none.
+    pub(crate) fn is_end_proven(&self, tip: LogTip) -> bool {
+        let (manifest, slots) = (self.get_manifest(), *self.synced_positions.lock());
+        manifest.get_active_format() > MIN_ACTIVE_FORMAT
+            && !manifest.properties.contains_key(REPLICATED_PROPERTY)
+            && slots.iter().all(Option::is_some)
+            && select_position(slots, &manifest)
+                .is_some_and(|position| position.incarnation == tip.incarnation)
+            && tip.sequence >= self.get_proven_sequence()
+    }
+
     /// The last record that a file other than the segments proves to be synced.
     pub fn get_proven_sequence(&self) -> u64 {
         let manifest = self.get_manifest();

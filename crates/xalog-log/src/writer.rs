@@ -103,8 +103,10 @@ pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
     let bytes = batch.finish(shared.incarnation, shared.directory.get_active_format());
     file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
     file.sync().with_path(IoAction::Sync, &path)?;
-    // The replay may have adopted a batch without a reply, whose records are visible from now on.
-    match position_file.filter(|_| sequence > shared.directory.get_proven_sequence()) {
+    // The replay may have adopted a batch without a reply, whose records are visible from now on. A single node
+    // also records its incarnation, for `LogDirectory::is_end_proven`.
+    let is_replicated = shared.directory.get_manifest().properties.contains_key(crate::REPLICATED_PROPERTY);
+    match position_file.filter(|_| !is_replicated || sequence > shared.directory.get_proven_sequence()) {
         Some(file) => file
             .record_position(&shared.directory, SyncedPosition { incarnation: shared.incarnation, sequence }),
         None => Ok(()),

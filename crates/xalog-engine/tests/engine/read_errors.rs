@@ -130,16 +130,52 @@ async fn a_node_starts_although_the_details_of_a_heuristic_decision_are_unreadab
     node.forget("heuristic").await.unwrap();
 }
 
-/// An open bug; see `journal/bugs/bad-sector-needs-operator.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "action: Read")]
 async fn a_node_starts_with_a_bad_sector_after_the_end_of_its_log() {
     let node = TestNode::create(get_small_options());
     node.start("row", vec![put("key", "value")], Commit).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
     node.engine.close().await;
-    let end = node.engine.get_log().get_tip().next_batch;
-    node.disk.make_block_unreadable(node.engine.get_log().get_segment_path(end.segment), end.offset.into());
-    assert_eq!(node.lose_power().await.read_value("key").await.unwrap(), b"value");
+    let (log, mut spare_block_count) = (node.engine.get_log(), 0);
+    let end = log.get_tip().next_batch;
+    for (&segment, &length) in log.get_manifest().segments.range(end.segment..) {
+        let offsets = if segment == end.segment { end.offset..length } else { 0..1 };
+        spare_block_count += usize::from(segment != end.segment);
+        for offset in offsets.step_by(4096) {
+            let disk = node.disk.fork(offset.into());
+            disk.make_block_unreadable(log.get_segment_path(segment), offset.into());
+            disk.lose_power();
+            let restarted = TestNode::open(disk.into(), get_small_options());
+            restarted.overwrite_other_keys(0, 200_000).await;
+            assert_eq!(restarted.rebuild().await.read_value("key").await.unwrap(), b"value");
+        }
+    }
+    assert!(spare_block_count > 0);
+}
+
+/// The last batch and its copy are lost. So is the position that `log/synced` has for it, or the other one, or neither.
+#[tokio::test(start_paused = true)]
+async fn a_node_does_not_start_if_a_bad_sector_may_hide_an_acknowledged_batch() {
+    let node = TestNode::create(get_small_options());
+    for name in ["first", "second", "third"] {
+        node.start(name, vec![put(name, "value")], Commit).await.unwrap();
+    }
+    let (log, disk) = (node.engine.get_log(), node.disk.fork(0));
+    let (location, path) = (log.get_tip().last_batch, log.get_segment_path(log.get_tip().last_batch.segment));
+    let mut bytes = disk.read_file(&path);
+    bytes[location.offset as usize..].fill(0);
+    disk.write_file(&path, &bytes);
+    for slot_offset in [None, Some(0), Some(4096)] {
+        let disk = disk.fork(1);
+        disk.lose_power();
+        disk.make_block_unreadable(&path, location.offset.into());
+        slot_offset.into_iter().for_each(|offset| disk.flip_bit(path.with_file_name("synced"), offset, 0));
+        let (environment, progress) =
+            (SimulatedScheduler::new(1).create_environment(&disk), RecoveryProgress::default());
+        let error =
+            Engine::open(environment, Path::new(DATA_DIRECTORY), get_small_options(), &progress).err();
+        assert!(matches!(error, Some(StoreError::Log(LogError::Io { .. }))), "{slot_offset:?}: {error:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -41,6 +41,14 @@ impl GroupMember {
             Err(error @ ReplicationError::Refused(_)) => {
                 link.fetch_status().await?.tip.map_or(Ok(false), |_| Err(error))
             }
+            // An empty directory promises an epoch only once a leader that serves has listed it.
+            Err(error @ ReplicationError::Superseded(_)) => {
+                let peer = self.probe_address(address, Box::default()).await?;
+                let is_open = peer.stored.id != 0;
+                let is_empty =
+                    peer.stored.promised_epoch == 0 && peer.tip.is_none() && peer.active_format == 0;
+                if is_open && is_empty { Ok(false) } else { Err(error) }
+            }
             Err(error) => Err(error),
         }
     }

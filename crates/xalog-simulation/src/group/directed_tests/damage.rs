@@ -92,20 +92,17 @@ async fn assert_rows_are_intact(fixture: &mut Fixture) -> usize {
 }
 
 #[test]
-fn the_preferred_of_two_voters_leads_again_after_the_repair_of_a_sealed_segment_without_a_header() {
+fn the_preferred_of_two_voters_follows_until_its_sealed_segment_without_a_header_is_repaired() {
     run_schedule_with(2, async |mut fixture| {
         fixture.preferred_index = Some(RETAINED_INDEX);
         fixture.restart_process(RETAINED_INDEX);
-        let wait_for_preferred_leader = async |fixture: &mut Fixture| {
-            while fixture.get_report(RETAINED_INDEX).role != MemberRole::Leader {
-                sleep(POLL_INTERVAL).await;
-            }
-            fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
-        };
-        wait_for_preferred_leader(&mut fixture).await;
+        fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
         damage_only_header_of_sealed_segment(&fixture).await;
         assert_eq!(assert_rows_are_intact(&mut fixture).await, 1);
-        wait_for_preferred_leader(&mut fixture).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(fixture.get_report(LEADER_INDEX).role, MemberRole::Leader);
+        fixture.run_command(ControlRequest::TransferLeadership(format_address(RETAINED_INDEX))).await;
+        fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
         assert_eq!(assert_rows_are_intact(&mut fixture).await, 0);
     });
 }

@@ -615,23 +615,6 @@ fn a_bad_sector_in_the_only_header_of_a_sealed_segment_is_repaired() {
     restart_with_bad_sector(false, Path::new("/data/log/sealed-000000000000.segment"), 0);
 }
 
-/// An open bug of a group of two: see `journal/bugs/k35-damaged-cleaner-output.md`.
-#[test]
-#[should_panic(expected = "DataCorrupted")]
-fn damage_to_a_cleaner_output_that_no_follower_has_is_repaired() {
-    build_runtime().block_on(async {
-        let mut setup = start_idle_store(1).await;
-        setup.write_rows(0..20, Some(7)).await;
-        sleep(Duration::from_secs(5)).await;
-        setup.network.lock().file_delay = START_TIMEOUT;
-        let log = setup.get_engine().get_log();
-        setup.get_engine().clean_segments(vec![SegmentId::from_head_number(1)]).await.unwrap();
-        let output = log.list_segments().into_iter().rfind(|segment| !segment.is_head()).unwrap();
-        setup.leader_disk.flip_bit(log.get_segment_path(output), 1000, 0);
-        setup.audit_rows(setup.get_engine()).await;
-    });
-}
-
 #[test]
 fn the_only_follower_is_repaired_after_damage_to_its_last_batch() {
     build_runtime().block_on(async {

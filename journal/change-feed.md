@@ -21,7 +21,7 @@ These options were compared by argument. Only the chosen ones were built.
 | Copy undecided records out of each expiring file | Reads the whole log on every member, and a member that was filled by a transfer never had the file |
 | **Sealed segments with prepare records enter the history too** | Chosen. The cleaner already relocates the record while it is in doubt. Its last copy is removed after the commit, so expiry in the order of removal keeps it long enough |
 
-The cost is that such a segment counts whole against `--history-size`. A sealed segment of format 3 lacks the manifest's property, so the commit of a branch that was relocated before the upgrade gives `HISTORY_EXPIRED`.
+The cost is that such a segment counts whole against `--history-size`. A sealed segment of format 3 lacks the manifest's property, so [a start adds it](bugs/upgraded-stalled-commit-ends-feed.md) for the branches in doubt.
 
 A member's history can have gaps, after a file transfer. Dropping what precedes a gap would be simpler, but a rolling restart would then erase the history of all three members. So files stay, "expired" is one member's answer, and the clients try the others.
 

@@ -274,7 +274,7 @@ impl LogDirectory {
         manifest.synced_sequence = self.synced_sequence.load(Ordering::Acquire);
         change(&mut manifest);
         manifest.remove_unused_seeds();
-        self.history.lock().remove_unused_properties(&mut manifest);
+        self.history.lock().update_properties(&mut manifest);
         // A file set may be older than the batches that follow it here.
         manifest.raise_active_format(self.get_active_format());
         let format = manifest.get_active_format();

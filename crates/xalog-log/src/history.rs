@@ -34,6 +34,8 @@ use crate::{
 const FILE_EXTENSION: &str = ".history";
 /// With a sealed segment's file name, the manifest property that bounds the sequence numbers of its relocated records.
 pub(crate) const RELOCATED_PROPERTY_PREFIX: &str = "records-in-";
+/// With a pending segment's file name, the manifest property with its removal time, which no file name has yet.
+const REMOVAL_TIME_PROPERTY_PREFIX: &str = "removal-time-of-";
 /// An expired file waits to be recycled under this head number plus its removal time, which no log reaches.
 const RECYCLED_HEAD_NUMBER: u64 = 900_000_000_000;
 
@@ -74,7 +76,7 @@ pub(crate) struct History {
     retention: HistoryRetention,
     /// See [`LogDirectory::limit_history`].
     min_free_bytes: u64,
-    /// Unlisted segments that still have their own names, with their removal times unless those precede the startup.
+    /// Unlisted segments that still have their own names, with their removal times unless the manifest lacks those.
     pending_segments: BTreeMap<SegmentId, Option<u64>>,
     /// In the order of their removal.
     files: VecDeque<HistoryFile>,
@@ -90,11 +92,14 @@ impl History {
         let is_pending = |segment: &SegmentId| {
             !manifest.segments.contains_key(segment) && manifest.is_history_segment(*segment)
         };
-        let pending_segments = names
+        let get_removal_time = |segment: SegmentId| {
+            manifest.properties.get(&format!("{REMOVAL_TIME_PROPERTY_PREFIX}{segment}"))?.parse().ok()
+        };
+        let pending_segments: BTreeMap<_, _> = names
             .iter()
             .filter_map(|name| SegmentId::from_file_name(name))
             .filter(is_pending)
-            .map(|segment| (segment, None))
+            .map(|segment| (segment, get_removal_time(segment)))
             .collect();
         let mut entries = Vec::from_iter(names.iter().filter_map(|name| parse_file_name(name)));
         entries.sort_unstable();
@@ -104,17 +109,26 @@ impl History {
             length: 0,
             is_recyclable: false,
         };
+        let pending_times_ms = pending_segments.values().flatten();
+        let removal_times_ms = entries.iter().map(|(time_ms, _)| time_ms).chain(pending_times_ms);
         Self {
+            last_removal_time_ms: removal_times_ms.copied().max().unwrap_or(0),
             pending_segments,
             unmeasured_count: entries.len(),
-            last_removal_time_ms: entries.last().map_or(0, |(time_ms, _)| *time_ms),
             files: entries.into_iter().map(to_file).collect(),
             ..Self::default()
         }
     }
 
-    /// Those of a pending segment stay, so that a start after a crash knows that the history needs it.
-    pub fn remove_unused_properties(&self, manifest: &mut Manifest) {
+    /// A pending segment has its properties, so that a start knows that the history needs it, and in which order.
+    pub fn update_properties(&self, manifest: &mut Manifest) {
+        // The removal times may be those of another member.
+        manifest.properties.retain(|name, _| !name.starts_with(REMOVAL_TIME_PROPERTY_PREFIX));
+        if self.retention.is_enabled() {
+            manifest.properties.extend(self.pending_segments.iter().filter_map(|(segment, time_ms)| {
+                Some((format!("{REMOVAL_TIME_PROPERTY_PREFIX}{segment}"), (*time_ms)?.to_string()))
+            }));
+        }
         manifest.properties.retain(|name, _| {
             let segment = name.strip_prefix(RELOCATED_PROPERTY_PREFIX).and_then(SegmentId::from_file_name);
             segment.is_none_or(|segment| {
@@ -136,6 +150,11 @@ impl History {
     }
 }
 
+/// Returns its name and its value.
+fn format_relocated_property(segment: SegmentId, (first, last): (u64, u64)) -> (String, String) {
+    (format!("{RELOCATED_PROPERTY_PREFIX}{segment}"), format!("{first}-{last}"))
+}
+
 impl Manifest {
     /// Bounds for the sequence numbers of the records that the cleaner has copied whole into `segment`.
     pub(crate) fn get_relocated_sequences(&self, segment: SegmentId) -> Option<RangeInclusive<u64>> {
@@ -144,8 +163,8 @@ impl Manifest {
         Some(first.parse().ok()?..=last.parse().ok()?)
     }
 
-    pub(crate) fn set_relocated_sequences(&mut self, segment: SegmentId, (first, last): (u64, u64)) {
-        self.properties.insert(format!("{RELOCATED_PROPERTY_PREFIX}{segment}"), format!("{first}-{last}"));
+    pub(crate) fn set_relocated_sequences(&mut self, segment: SegmentId, sequences: (u64, u64)) {
+        self.properties.extend([format_relocated_property(segment, sequences)]);
     }
 
     /// For a manifest that replaces `previous`, whose segments are then unlisted.
@@ -170,6 +189,23 @@ impl LogDirectory {
     /// Must precede the first change to the directory.
     pub fn set_history_retention(&self, retention: HistoryRetention) {
         self.history.lock().retention = retention;
+    }
+
+    /// Lets readers find `records`, each a segment and a sequence number, and the history keep their segments. Up to
+    /// format 3, the cleaner recorded no bounds for a sealed segment. Needs no free space.
+    pub fn register_relocated_records(&self, records: impl IntoIterator<Item = (SegmentId, u64)>) {
+        let mut bounds = BTreeMap::new();
+        for (segment, sequence) in records.into_iter().filter(|(segment, _)| !segment.is_head()) {
+            let (first, last) = bounds.entry(segment).or_insert((sequence, sequence));
+            (*first, *last) = (sequence.min(*first), sequence.max(*last));
+        }
+        let manifest = self.get_manifest();
+        for (segment, sequences) in bounds {
+            if manifest.segments.contains_key(&segment) && !manifest.is_history_segment(segment) {
+                let (name, value) = format_relocated_property(segment, sequences);
+                self.set_volatile_property(name, value);
+            }
+        }
     }
 
     pub fn get_history_bytes(&self) -> u64 {
@@ -240,6 +276,8 @@ impl LogDirectory {
             self.history.lock().pending_segments.remove(&segment);
             return false;
         }
+        // The file may be inserted among those that were found at startup.
+        self.measure_startup_files();
         file.length = length.or_else(|| self.measure_history_file(&file).ok()).unwrap_or(0);
         let mut history = self.history.lock();
         history.byte_count += u64::from(file.length);
@@ -250,9 +288,8 @@ impl LogDirectory {
         true
     }
 
-    pub(crate) fn trim_history(&self) -> Result<(), LogError> {
-        // Its holder may wait for the disk, and the next call makes up for this one.
-        let Some(_guard) = self.history_files_lock.try_lock() else { return Ok(()) };
+    /// The caller holds `history_files_lock`.
+    fn measure_startup_files(&self) {
         let unmeasured_count = std::mem::take(&mut self.history.lock().unmeasured_count);
         for index in 0..unmeasured_count {
             let file = self.history.lock().files[index];
@@ -261,6 +298,12 @@ impl LogDirectory {
             history.files[index].length = length;
             history.byte_count += u64::from(length);
         }
+    }
+
+    pub(crate) fn trim_history(&self) -> Result<(), LogError> {
+        // Its holder may wait for the disk, and the next call makes up for this one.
+        let Some(_guard) = self.history_files_lock.try_lock() else { return Ok(()) };
+        self.measure_startup_files();
         if self.history.lock().files.is_empty() {
             return Ok(());
         }

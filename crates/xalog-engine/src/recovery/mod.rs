@@ -47,7 +47,7 @@ use crate::{
         lock_recovery::{RestoredLocks, recover_with_locks, restore_locks},
         ownership::{check_standalone, check_store_names_unused, find_entry},
         rebuild::rebuild_state,
-        replay::replay_tail,
+        replay::{register_relocated_votes, replay_tail},
         standby::{Promotion, StandbyReplays},
     },
     space::{DiskSpace, Reserve, SpaceNeeds, attach_reserve},
@@ -242,7 +242,8 @@ fn assemble_store(
             Some(checkpoint) => {
                 replay_tail(environment, &index_directory, options, &mut log, checkpoint, wait_for_branches)
             }
-            None => rebuild_state(environment, &index_directory, options, &mut log, progress),
+            None => rebuild_state(environment, &index_directory, options, &mut log, progress)
+                .inspect(|recovered| register_relocated_votes(log.get_directory(), &recovered.state)),
         })?
     };
     // Taken before any table is restored, so that it lists the tables of the checkpoint file.

@@ -29,7 +29,14 @@ pub(crate) struct TailReplay {
 
 impl TailReplay {
     /// `state` and `counters` are those of the checkpoint at `position`.
-    pub fn new(position: LogPosition, state: State, counters: HeldCounters) -> Self {
+    pub fn new(
+        directory: &LogDirectory,
+        position: LogPosition,
+        state: State,
+        counters: HeldCounters,
+    ) -> Self {
+        // Before the replay, because a change feed also needs the votes that the tail decides.
+        register_relocated_votes(directory, &state);
         let recovered = RecoveredState {
             state,
             checkpoint_position: Some(position),
@@ -83,7 +90,16 @@ pub(crate) fn replay_tail(
     // Only now, because the index's directory operations would wait behind these reads.
     log.prefetch_tail(position)?;
     let (branches, counters) = get_branches()?;
-    TailReplay::new(position, State::new(index, segments, released, branches), counters).finish(log)
+    let state = State::new(index, segments, released, branches);
+    TailReplay::new(log.get_directory(), position, state, counters).finish(log)
+}
+
+/// See [`LogDirectory::register_relocated_records`].
+pub(crate) fn register_relocated_votes(directory: &LogDirectory, state: &State) {
+    let votes = state.branches.lock_each_shard().flat_map(|shard| {
+        Vec::from_iter(shard.prepared.values().map(|branch| (branch.location.segment, branch.sequence)))
+    });
+    directory.register_relocated_records(votes);
 }
 
 /// A sealed segment that the checkpoint does not know is the output of an unfinished pass. Its

@@ -259,7 +259,7 @@ impl Shared {
             Index::from_state(file_system, &self.index_directory, self.options.to_index_options(), index)?;
         let (branches, counters) = prepared.decode_branches()?;
         let state = State::new(index, segments, released, BranchTable::from_prepared(branches));
-        let tail = TailReplay::new(position, state, counters);
+        let tail = TailReplay::new(directory, position, state, counters);
         Ok(CheckpointReplay { directory: directory.clone(), checkpoint_bytes, tail, collected_log_bytes: 0 })
     }
 

@@ -9,7 +9,7 @@ use xalog_engine::{
     offline::OfflineStore,
     records::{LogRecord, VALUE_CHECKSUM_SIZE, compute_value_checksum, get_payload_location},
 };
-use xalog_log::{MIN_SEGMENT_SIZE, SegmentId, format::FORMAT_VERSION};
+use xalog_log::{MIN_SEGMENT_SIZE, RecordFinder, SegmentId, format::FORMAT_VERSION};
 use xalog_platform::{
     scheduler::Scheduler, simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler,
 };
@@ -137,6 +137,27 @@ async fn a_sealed_batch_of_an_earlier_version_with_unexplained_damage_is_not_cle
 #[should_panic(expected = "the segment remains")]
 async fn damage_across_a_dead_value_of_an_earlier_version_and_its_checksum_is_cleaned() {
     assert!(clean_damaged_dead_value(2, false, &[0, 4]).await, "the segment remains");
+}
+
+/// The cleaner of each fixture has relocated that branch. Up to version 3, the manifest does not say so.
+#[tokio::test(start_paused = true)]
+async fn the_change_feed_finds_a_vote_that_an_earlier_version_has_relocated() {
+    for version in 1..=FORMAT_VERSION {
+        let node = open_fixture(version);
+        let log = node.engine.get_log();
+        let segment = log.list_segments().into_iter().find(|segment| !segment.is_head()).unwrap();
+        let mut reader = log.open_reader(segment).unwrap();
+        let mut records = reader.read_next_batch().unwrap().unwrap().parse_records().map(Result::unwrap);
+        let sequence = records.find(|record| record.sequence != 0).unwrap().sequence;
+        let check_vote = |node: &TestNode| {
+            let log = node.engine.get_log().get_confirmed_log().unwrap();
+            let result = RecordFinder::default().visit_record(&log, sequence, |record| record.decode());
+            assert!(matches!(result, Ok(LogRecord::Prepare(_))), "version {version}: {:?}", result.err());
+        };
+        node.commit("old/in doubt").await.unwrap();
+        check_vote(&node);
+        check_vote(&node.lose_power().await);
+    }
 }
 
 /// A value of `PREFIX/kept` after its checksum, which covers no position.

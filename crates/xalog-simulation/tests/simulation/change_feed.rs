@@ -496,8 +496,8 @@ async fn delete_old_rows(store: &Store) {
     store.execute("purge", operations, Completion::Commit).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_release_of_a_snapshot_keeps_the_history_after_its_position() {
+/// Returns a store whose snapshot pins more than its history may have, the snapshot's ID, and a copy at its position.
+async fn create_store_with_pinned_segments() -> (Store, u64, RowCopy) {
     let mut store = create_store_beyond_its_history().await;
     let request = Request::CreateSnapshot(Default::default());
     let response = store.engine.handle_durably(request, &Arc::default()).await;
@@ -509,7 +509,24 @@ async fn the_release_of_a_snapshot_keeps_the_history_after_its_position() {
     store.write_and_clean().await;
     let pinned_bytes = store.engine.get_log().get_retained_bytes();
     assert!(pinned_bytes > store.retention.max_bytes, "{pinned_bytes} bytes are pinned");
-    let release = xalog_proto::ReleaseSnapshotRequest { snapshot_id: snapshot.snapshot_id };
+    (store, snapshot.snapshot_id, copy)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_during_a_snapshot_keeps_the_history_after_its_position() {
+    let (mut store, _, copy) = create_store_with_pinned_segments().await;
+    for _ in 0..2 {
+        store.lose_power();
+        sleep(Duration::from_secs(5)).await;
+        assert!(store.engine.get_log().get_history_bytes() <= store.retention.max_bytes);
+        assert_eq!(store.check_feed(copy.clone()).await.len(), 49);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_release_of_a_snapshot_keeps_the_history_after_its_position() {
+    let (mut store, snapshot_id, copy) = create_store_with_pinned_segments().await;
+    let release = xalog_proto::ReleaseSnapshotRequest { snapshot_id };
     store.run_request(Request::ReleaseSnapshot(release)).await;
     sleep(Duration::from_secs(5)).await;
     assert_eq!(store.engine.get_log().get_retained_bytes(), 0);

@@ -8,5 +8,5 @@ Scripts: fragments/fragments-slow-python-catch-up
 - **Cause:** A page of 1 MiB became nine messages, and each waited for the GIL on three threads.
 - **Fix:** A Python feed sets `accepts_fragments` only after a response timeout, or for a subscription whose response timeout would exhaust the request timeout. The script's catch-up then took 1.8 s.
 - **Cost:** On a slow link, each feed abandons one transfer after about 2 s.
-- **Limit of the fix:** A feed that has set the field keeps it, also if the timeout came from a silent member, and is then as slow as before. The member could fragment only pages above `MAX_SMALL_PAGE_BYTES`; that was not built.
+- **Limit of the fix:** A feed that had set the field [kept it](fragments-stay-enabled-in-python.md).
 - **Tests:** `test_catch_up_without_a_timeout_receives_no_fragment`, which failed without the fix, and `test_response_timeout_enables_fragments`.

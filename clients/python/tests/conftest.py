@@ -6,6 +6,7 @@ import time
 import uuid
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from queue import SimpleQueue
 
 import pytest
 
@@ -62,6 +63,20 @@ class Node:
         wait_until(client.get_store_id)
 
 
+def read_ahead(chunks):
+    """Buffers any number of chunks, as a proxy in front of a slow link may."""
+    buffer = SimpleQueue()
+
+    def fill_buffer():
+        with suppress(OSError):
+            for chunk in chunks:
+                buffer.put(chunk)
+        buffer.put(b"")
+
+    threading.Thread(target=fill_buffer, daemon=True).start()
+    return iter(buffer.get, b"")
+
+
 class FaultProxy:
     """A TCP proxy in front of a node. discard applies to the connections that exist when it is called."""
 
@@ -76,6 +91,7 @@ class FaultProxy:
         self.refuses_connections = False
         self.handshake_delay = 0
         self.seconds_per_byte = 0
+        self.reads_ahead = False
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def accept_connections(self):
@@ -97,7 +113,8 @@ class FaultProxy:
     def copy_bytes(self, source, target):
         time.sleep(self.handshake_delay)
         with suppress(OSError), source:
-            while data := source.recv(65536):
+            chunks = iter(lambda: source.recv(65536), b"")
+            for data in read_ahead(chunks) if self.reads_ahead else chunks:
                 if source not in self.discarded_sockets:
                     target.sendall(data)
                     time.sleep(self.seconds_per_byte * len(data))

@@ -246,6 +246,26 @@ def test_catch_up_without_a_timeout_receives_no_fragment(node, connect, monkeypa
     assert not any(feed_pb2.SubscribeResponse.FromString(message).commits_fragment for message in messages)
 
 
+def test_fast_response_disables_fragments_again(client, proxy, connect, monkeypatch):
+    with connect(proxy.endpoint, request_timeout=120).subscribe() as feed:
+        proxy.discard("responses")
+        put_row(client, b"key", b"value")
+        next(feed)
+        assert feed._request.accepts_fragments
+        # Every response now counts as fast, also on a loaded machine.
+        monkeypatch.setattr("xalog._change_feed._RESPONSE_TIMEOUT", 600.0)
+        for value in (os.urandom(1 << 20), os.urandom(1 << 20)):
+            put_row(client, b"document", value)
+            assert next(feed).changes == [RowChange(b"document", value)]
+            assert not feed._request.accepts_fragments
+
+
+def test_short_request_timeout_enables_no_fragments_before_a_failure(node, connect, monkeypatch):
+    monkeypatch.setattr("xalog._change_feed._RESPONSE_TIMEOUT", 60.0)
+    with connect(node.endpoint, request_timeout=60).subscribe() as feed:
+        assert not feed._request.accepts_fragments
+
+
 def test_response_timeout_enables_fragments(client, proxy, connect):
     with connect(proxy.endpoint, request_timeout=120).subscribe() as feed:
         proxy.discard("responses")

@@ -163,6 +163,18 @@ def test_idle_client_follows_two_moves_of_a_single_node(start_node, connect, cle
         wait_until(lambda: client.get_store_id() == store_id)
 
 
+def test_client_without_a_request_reconnects_and_learns_each_move(start_node, connect, cleanup):
+    node = start_node(endpoint=reserve_address(cleanup), creates_store=True)
+    client = connect(node.endpoint)
+    store_id, connection = client.get_store_id(), client._channel._connection
+    for _ in range(2):
+        old_node, node = node, start_member(start_node, reserve_address(cleanup), [node.endpoint])
+        run_xalog("replace-member", old_node.endpoint, node.endpoint, "--endpoint", old_node.endpoint)
+        wait_until(lambda address=node.endpoint: address in connection.members.list_addresses(store_id))
+        old_node.kill()
+    wait_until(lambda: client.get_store_id() == store_id)
+
+
 def test_client_forgets_the_members_that_a_single_node_has_removed(start_node, connect, cleanup):
     node = start_node(endpoint=reserve_address(cleanup), creates_store=True)
     client = connect(node.endpoint)

@@ -334,3 +334,14 @@ def test_commit_that_expires_while_the_machine_is_suspended_is_unknown(
     monkeypatch.setattr("xalog._decisions.time", SimpleNamespace(monotonic=lambda: 0.0, time=get_wall_time))
     with pytest.raises(xalog.OutcomeUnknownError, match="expired"):
         transaction.commit()
+
+
+def test_branch_survives_a_large_response_on_a_slow_link(client, proxy, connect):
+    with client.begin_transaction() as transaction:
+        transaction.put(b"document", bytes(3_000_000))
+        transaction.commit()
+    proxy.reads_ahead, proxy.seconds_per_byte = True, 2.5e-6
+    with connect(proxy.endpoint).begin_transaction() as transaction:
+        transaction.get(b"document")
+        transaction.put(b"total", b"1")
+        transaction.commit()

@@ -17,6 +17,7 @@ from conftest import wait_until
 import xalog
 from xalog import BranchState
 from xalog._hosts import HostCache
+from xalog.v1 import xalog_pb2 as proto
 
 PACKAGE_DIRECTORY = str(Path(xalog.__file__).parent)
 
@@ -325,3 +326,32 @@ for call_index in itertools.count():
 assert call_index > 10
 """
     run_script(script, node)
+
+
+def count_free_snapshots(client):
+    snapshots = []
+    with suppress(xalog.XalogError):
+        while True:
+            request = proto.CreateSnapshotRequest(store_count=1, timeout_ms=600_000)
+            snapshots.append(client._channel.call(request, proto.CreateSnapshotResponse))
+    for snapshot in snapshots:
+        request = proto.ReleaseSnapshotRequest(snapshot_id=snapshot.snapshot_id)
+        client._channel.call(request, proto.ReleaseSnapshotResponse)
+    return len(snapshots)
+
+
+def test_exception_at_any_function_call_of_a_snapshot_creation_leaves_no_snapshot(
+    client, connect, start_node
+):
+    clients = [client, connect(start_node().endpoint)]
+    xalog.FleetSnapshot(clients).close()
+    for call_index in itertools.count():
+        snapshot = None
+        with suppress(InjectedError), interrupt_at(call_index, raise_injected_error) as interruptions:
+            snapshot = xalog.FleetSnapshot(clients)
+        if snapshot:
+            snapshot.close()
+        if not interruptions:
+            break
+    assert call_index > 20
+    wait_until(lambda: list(map(count_free_snapshots, clients)) == [64, 64])

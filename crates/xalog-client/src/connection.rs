@@ -14,7 +14,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use http_body::Frame;
-use http_body_util::StreamBody;
+use http_body_util::{BodyExt, StreamBody};
 use parking_lot::Mutex;
 use prost::bytes::Bytes;
 use tokio::{
@@ -310,8 +310,11 @@ impl Connection {
             let frames = chunks.map(|chunk| Ok::<_, Infallible>(Frame::data(Bytes::from(chunk))));
             call.map(|_| Body::new(StreamBody::new(frames)))
         };
-        let mut service =
-            Grpc::new(leader.channel.clone().map_request(replace_body)).max_decoding_message_size(usize::MAX);
+        let observe_body = |response: http::Response<Body>| {
+            response.map(|body| Body::new(body.map_frame(self.create_heartbeat_sender())))
+        };
+        let channel = leader.channel.clone().map_request(replace_body).map_response(observe_body);
+        let mut service = Grpc::new(channel).max_decoding_message_size(usize::MAX);
         service.ready().await.map_err(|error| convert_status(Status::from_error(error.into())))?;
         let path = http::uri::PathAndQuery::from_static(MULTIPLEX_PATH);
         let mut call = tonic::Request::new(stream::empty());

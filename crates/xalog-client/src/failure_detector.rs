@@ -11,6 +11,8 @@ use std::{
     },
 };
 
+use http_body::Frame;
+use prost::bytes::Bytes;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -23,8 +25,8 @@ use crate::{
     members::Leader,
     request_table::PendingRequest,
     tuning::{
-        FAILURE_CHECK_INTERVAL, MAX_CHECK_COUNT, MEMBER_REFRESH_INTERVAL, PROBE_CHECK_COUNT,
-        STREAM_PROBE_TIMEOUT,
+        FAILURE_CHECK_INTERVAL, HEARTBEAT_INTERVAL, MAX_CHECK_COUNT, MEMBER_REFRESH_INTERVAL,
+        MIN_HEARTBEAT_FRAME_SIZE, PROBE_CHECK_COUNT, STREAM_PROBE_TIMEOUT,
     },
 };
 
@@ -67,6 +69,23 @@ impl Connection {
         let pending = PendingRequest { inbox: responses.add_request(), tag: 0, deadline };
         self.enqueue_request(&request, request.encoded_len(), pending, false, None);
         responses
+    }
+
+    /// Returns the observer of a stream's frames. A node rolls back the bound branches of a silent connection, and
+    /// its ping may be waiting behind a large response.
+    pub(crate) fn create_heartbeat_sender(
+        self: &Arc<Self>,
+    ) -> impl FnMut(Frame<Bytes>) -> Frame<Bytes> + use<> {
+        let (connection, mut heartbeat_time) = (self.clone(), Instant::now());
+        move |frame| {
+            if frame.data_ref().is_some_and(|data| data.len() >= MIN_HEARTBEAT_FRAME_SIZE)
+                && heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL
+            {
+                heartbeat_time = Instant::now();
+                connection.send_probe();
+            }
+            frame
+        }
     }
 
     /// Sets no timer for a node without peers, unless `detects_failures` is set.

@@ -52,6 +52,9 @@ pub const PROBE_CHECK_COUNT: u32 = 2;
 /// A node is unresponsive after this many. Checks are counted, and not time, so that a pause of this
 /// process is no evidence.
 pub const MAX_CHECK_COUNT: u32 = 4;
+/// A probe is sent this often while frames of at least [`MIN_HEARTBEAT_FRAME_SIZE`] arrive.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+pub const MIN_HEARTBEAT_FRAME_SIZE: usize = 16 << 10;
 pub const STREAM_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// One leader can outlast all of its followers, so its member list is requested this often.
 pub const MEMBER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);

@@ -20,6 +20,8 @@ from xalog.v1 import feed_pb2
 # A member responds twice a second. Each further attempt waits longer, as a distant or busy one may need that.
 _RESPONSE_TIMEOUT = 2.0
 _RETRY_INTERVAL = 0.03
+# Of a member's response during a catch-up.
+_PAGE_BYTES = 1 << 20
 
 
 @dataclass(slots=True)
@@ -87,6 +89,7 @@ class ChangeFeed:
         self._commits: deque[feed_pb2.CommittedBranch] = deque()
         self._subscription: Subscription | None = None
         self._is_closed = False
+        self._fast_response_count, self._required_fast_response_count = 0, 1
         # With one address, the first response sets it.
         self._store_id = connection.store_id
         if self._request.prefers_leader and not self._store_id:
@@ -176,6 +179,22 @@ class ChangeFeed:
             self._end_subscription()
             raise
         self._record_members(response.member_addresses)
+        self._record_transfers(subscription.fragmented_transfers)
+
+    def _record_transfers(self, transfers: Sequence[tuple[int, float]]) -> None:
+        """Subscribes again without fragments once whole pages would arrive well within their timeout."""
+        for byte_count, duration in transfers:
+            # Most of a smaller one precedes the start of its duration.
+            if byte_count < _PAGE_BYTES // 2:
+                continue
+            is_fast = duration * max(_PAGE_BYTES / byte_count, 1) < _RESPONSE_TIMEOUT / 2
+            self._fast_response_count = self._fast_response_count + 1 if is_fast else 0
+        if self._fast_response_count >= self._required_fast_response_count:
+            # Buffered fragments make a slow link seem fast, and each wrong decision costs a timeout.
+            self._fast_response_count = 0
+            self._required_fast_response_count *= 2
+            self._end_subscription()
+            self._request.accepts_fragments = False
 
     def _record_members(self, voter_addresses: Sequence[str]) -> None:
         if self._request.prefers_leader and any(voter_addresses):
@@ -215,8 +234,10 @@ class ChangeFeed:
                 raise decode_error(CLOSED_ERROR, self._address)
             timeout = _RESPONSE_TIMEOUT + failure_duration
             # Each fragment waits for the GIL on three threads, so a subscription requests fragments only
-            # after a response timeout, or if such a timeout would exhaust the request timeout.
-            if self._subscription is None and failure_duration + timeout >= self._timeout:
+            # after a response timeout, or if such a timeout would exhaust the request timeout, which
+            # starts at the first failure.
+            is_last_attempt = self._failure_time is not None and failure_duration + timeout >= self._timeout
+            if self._subscription is None and is_last_attempt:
                 self._request.accepts_fragments = True
             try:
                 self._read_from_member(timeout)

@@ -12,6 +12,7 @@ from google.protobuf.message import Message
 
 from xalog._connection import CLOSED_ERROR, Connection
 from xalog._errors import ErrorCode, XalogError, create_unavailable, decode_error
+from xalog._stream import ResponseCallback
 from xalog._transport import ChannelFactory, TlsFiles
 from xalog.v1 import xalog_pb2 as proto
 
@@ -84,13 +85,13 @@ class Channel:
             self.get_store_id()
 
     def start_call(
-        self, request: Message, response_class: type[_Response]
+        self, request: Message, response_class: type[_Response], observer: ResponseCallback | None = None
     ) -> Callable[[], _Response | XalogError]:
         """Sends request once, on the stream of `connect_to_leader`. See `Stream.start_request`."""
         stream = self._connection.get_open_stream()
         if stream is None:
             return lambda: decode_error(create_unavailable("the stream has closed"), self._endpoint)
-        wait_for_response = stream.start_request(_wrap_request(request), self.request_timeout)
+        wait_for_response = stream.start_request(_wrap_request(request), self.request_timeout, observer)
 
         def wait_for_result() -> _Response | XalogError:
             response = wait_for_response()

@@ -108,7 +108,12 @@ class Client(Reader):
 
     def create_snapshot(self, *, timeout: float = DEFAULT_TIMEOUT) -> Snapshot:
         """Creates a snapshot of this store alone, which expires when it has not been read for timeout."""
-        return FleetSnapshot([self], timeout=timeout)[self]
+        fleet = FleetSnapshot([self], timeout=timeout)
+        try:
+            return fleet[self]
+        except BaseException:
+            fleet.close()
+            raise
 
     def subscribe(self, position: str | None = None, *, key_prefix: bytes = b"") -> ChangeFeed:
         """Opens the change feed after position, or else at the present, for the keys under key_prefix."""

@@ -2,7 +2,8 @@
 
 An application's thread takes no lock here and makes no gRPC call, so no signal handler or finalizer can
 deadlock it or leave shared state half updated. If it finds no open stream, it starts a worker and waits on a
-queue of its own. The workers take turns, and the one that opens a stream stays with it until it ends.
+queue of its own. The workers take turns, and the one that opens a stream stays with it until it ends,
+and then replaces it.
 """
 
 from __future__ import annotations
@@ -30,6 +31,11 @@ _PROBE_CHECK_COUNT = 2
 _MAX_CHECK_COUNT = 4
 # One leader can outlast all of its followers, so the members are refreshed this often.
 _REFRESH_CHECK_COUNT = 20
+# The interval between the attempts to replace a lost stream without a caller doubles within these bounds.
+_MIN_RECONNECT_INTERVAL = 1.0
+_MAX_RECONNECT_INTERVAL = 8.0
+# A caller that arrives during such an attempt waits for its end.
+_RECONNECT_TIMEOUT = 2.0
 _PROTOCOL_VERSION = 1
 
 CLOSED_ERROR = proto.Error(code=proto.ERROR_CODE_UNAVAILABLE, message="the client is closed")
@@ -97,6 +103,7 @@ class _Worker:
         self._results: SimpleQueue[proto.Error | None] = SimpleQueue()
         self._stream: Stream | None = None
         self._is_cancelled = False
+        self._cancellations: SimpleQueue[None] = SimpleQueue()
 
     def run_attempt(self) -> proto.Error | None:
         """Returns None if the caller should look for an open stream again."""
@@ -109,6 +116,7 @@ class _Worker:
 
     def cancel(self, error: proto.Error) -> None:
         self._is_cancelled = True
+        self._cancellations.put(None)
         if stream := self._stream:
             stream.close(error)
 
@@ -122,8 +130,10 @@ class _Worker:
         try:
             with self.connection.attempt_lock:
                 accepted = self._connect()
-            if accepted:
+            while accepted:
                 self._monitor_stream(accepted)
+                self._release_stream()
+                accepted = self._reconnect(accepted)
         except Exception as failure:
             self._results.put(create_unavailable(f"the connection failed: {failure!r}"))
             raise
@@ -149,6 +159,20 @@ class _Worker:
             connection.attempt_count += 1
         self._results.put(error)
         return accepted
+
+    def _reconnect(self, lost: _AcceptedStream) -> _AcceptedStream | None:
+        """Only a stream tells an idle client of new members. A failure here fails no caller."""
+        connection, interval, self._timeout = self.connection, _MIN_RECONNECT_INTERVAL, _RECONNECT_TIMEOUT
+        while self._should_continue() and connection.accepted is lost:
+            with suppress(Empty):
+                self._cancellations.get(timeout=interval)
+            interval = min(2 * interval, _MAX_RECONNECT_INTERVAL)
+            with connection.attempt_lock, suppress(ConnectError):
+                if self._should_continue() and connection.accepted is lost:
+                    accepted = connection.accepted = self._open_stream()
+                    connection.attempt_error = None
+                    return accepted
+        return None
 
     def _release_stream(self) -> None:
         if stream := self._stream:

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 DEFAULT_TIMEOUT = 600.0
 _Response = TypeVar("_Response")
+_Creation = Callable[[], proto.CreateSnapshotResponse | XalogError]
 
 
 class FleetSnapshot:
@@ -34,15 +35,24 @@ class FleetSnapshot:
             # A read renews the other stores only once the renewal interval has passed.
             timeout_ms = min(timeout_ms + timeout_ms // 4, 2**32 - 1)
         channels = [client._channel for client in clients]
-        self._leases, self._positions = run_with_retries(
-            lambda: _create_leases(channels, timeout_ms), timeout=channels[0].request_timeout
-        )
-        self._snapshot_ids = {client: self._leases[client._channel] for client in clients}
         self._process_id = os.getpid()
         self._renewal_interval = timeout / 4
-        self._renewal_time = time.monotonic()
         self.has_undecided_write = False
         """Whether a read has omitted the write of a branch in doubt that may be acknowledged already."""
+        self._leases = _Leases()
+
+        def run_attempt() -> dict[Channel, str]:
+            self._leases = _Leases()
+            return _create_snapshots(self._leases, channels, timeout_ms)
+
+        # A signal handler may raise between any two statements, so none follows this block.
+        try:
+            self._positions = run_with_retries(run_attempt, timeout=channels[0].request_timeout)
+            self._snapshot_ids = {client: self._leases.snapshot_ids[client._channel] for client in clients}
+            self._renewal_time = time.monotonic()
+        except BaseException:
+            self.close()
+            raise
 
     def __getitem__(self, client: Client) -> Snapshot:
         return Snapshot(self, client, self._snapshot_ids[client])
@@ -55,16 +65,15 @@ class FleetSnapshot:
 
     def close(self) -> None:
         """Releases the snapshot, except in a forked child. An unreachable store does so at the timeout."""
-        leases, self._leases = self._leases, {}
         if self._process_id == os.getpid():
-            _release_leases(leases)
+            self._leases.release_snapshots()
 
     def _renew_if_due(self) -> None:
         """A report may read one store for longer than the timeout before it reads the next."""
         if time.monotonic() - self._renewal_time < self._renewal_interval:
             return
         self._renewal_time = time.monotonic()
-        for channel, snapshot_id in self._leases.items():
+        for channel, snapshot_id in self._leases.snapshot_ids.copy().items():
             empty_scan = proto.Scan(start_key=b"\0", end_key=b"\0", snapshot_id=snapshot_id)
             channel.try_call(
                 proto.ReadRequest(operations=[proto.Operation(scan=empty_scan)]), proto.ReadResponse
@@ -110,39 +119,57 @@ class Snapshot(Reader):
         return result
 
 
-def _create_leases(
-    channels: Sequence[Channel], timeout_ms: int
-) -> tuple[dict[Channel, int], dict[Channel, str]]:
-    """Returns the snapshot's ID and its position on each store."""
+class _Leases:
+    """Owns each snapshot from its request on, so that no exception of a signal handler loses one."""
+
+    def __init__(self) -> None:
+        self.snapshot_ids: dict[Channel, int] = {}
+        self._creations: list[_Creation] = []
+        self._is_released = False
+
+    def start_creation(self, channel: Channel, request: proto.CreateSnapshotRequest) -> _Creation:
+        def record_snapshot(response: proto.MultiplexResponse) -> None:
+            if response.HasField("create_snapshot"):
+                self.snapshot_ids[channel] = snapshot_id = response.create_snapshot.snapshot_id
+                # release_snapshots sets the flag before it reads the IDs, so one of the two releases it.
+                if self._is_released:
+                    channel.send_without_waiting(proto.ReleaseSnapshotRequest(snapshot_id=snapshot_id))
+
+        creation = channel.start_call(request, proto.CreateSnapshotResponse, record_snapshot)
+        self._creations.append(creation)
+        return creation
+
+    def release_snapshots(self) -> None:
+        """A second call completes one that was interrupted."""
+        # The caller may close the client next, after which no response arrives.
+        for wait_for_result in self._creations:
+            wait_for_result()
+        self._creations, self._is_released = [], True
+        for channel, snapshot_id in self.snapshot_ids.copy().items():
+            request = proto.ReleaseSnapshotRequest(snapshot_id=snapshot_id)
+            channel.try_call(request, proto.ReleaseSnapshotResponse)
+            self.snapshot_ids.pop(channel, None)
+
+
+def _create_snapshots(leases: _Leases, channels: Sequence[Channel], timeout_ms: int) -> dict[Channel, str]:
+    """Returns the snapshot's position on each store."""
     if len(set(channels)) < len(channels):
         raise ValueError("clients lists a client twice")
     # The stores hold commits during a round, so its requests wait for no connection and no other request.
     for channel in channels:
         channel.connect_to_leader()
     request = proto.CreateSnapshotRequest(store_count=len(channels), timeout_ms=timeout_ms)
-    creations: dict[Channel, Callable[[], proto.CreateSnapshotResponse | XalogError]] = {}
-
-    def collect_leases() -> dict[Channel, int]:
-        results = {channel: wait_for_result() for channel, wait_for_result in creations.items()}
-        return {
-            channel: result.snapshot_id
-            for channel, result in results.items()
-            if not isinstance(result, XalogError)
-        }
-
     try:
-        for channel in channels:
-            creations[channel] = channel.start_call(request, proto.CreateSnapshotResponse)
+        creations = [leases.start_creation(channel, request) for channel in channels]
         responses: Sequence[proto.CreateSnapshotResponse | proto.AdvanceSnapshotResponse]
-        responses = [_get_response(wait_for_result) for wait_for_result in creations.values()]
-        while any(response.message for response in responses):
-            advance = proto.AdvanceSnapshotRequest(messages=[response.message for response in responses])
+        responses = [_get_response(wait_for_result) for wait_for_result in creations]
+        while any(messages := [response.message for response in responses]):
+            advance = proto.AdvanceSnapshotRequest(messages=messages)
             calls = [channel.start_call(advance, proto.AdvanceSnapshotResponse) for channel in channels]
             responses = [_get_response(wait_for_result) for wait_for_result in calls]
-        positions = [response.position for response in responses]
-        return collect_leases(), dict(zip(channels, positions, strict=True))
-    except BaseException:
-        _release_leases(collect_leases())
+        return dict(zip(channels, [response.position for response in responses], strict=True))
+    except XalogError:
+        leases.release_snapshots()
         raise
 
 
@@ -150,8 +177,3 @@ def _get_response(wait_for_result: Callable[[], _Response | XalogError]) -> _Res
     if isinstance(result := wait_for_result(), XalogError):
         raise result
     return result
-
-
-def _release_leases(leases: dict[Channel, int]) -> None:
-    for channel, snapshot_id in leases.items():
-        channel.try_call(proto.ReleaseSnapshotRequest(snapshot_id=snapshot_id), proto.ReleaseSnapshotResponse)

@@ -15,6 +15,8 @@ from xalog._errors import create_unavailable, extract_error
 from xalog.v1 import xalog_pb2 as proto
 
 _MAX_REQUEST_SIZE = 72 << 20
+# A node rolls back the active branches of a connection that has been silent for 2.5 s.
+_HEARTBEAT_INTERVAL = 1.0
 TIMEOUT_ERROR = create_unavailable("no response within the request timeout")
 
 ResponseCallback = Callable[[proto.MultiplexResponse], object]
@@ -37,6 +39,7 @@ class Stream:
         """The latest response that the node has repeated because of watch_members."""
         self._channel = channel
         self._is_deposed = False
+        self._heartbeat_time = 0.0
         self._request_ids = itertools.count()
         self._pending_requests: dict[int, ResponseCallback] = {}
         self._send_queue: SimpleQueue[bytes] = SimpleQueue()
@@ -76,19 +79,29 @@ class Stream:
         return self.start_request(request, timeout)()
 
     def start_request(
-        self, request: proto.MultiplexRequest, timeout: float
+        self, request: proto.MultiplexRequest, timeout: float, observer: ResponseCallback | None = None
     ) -> Callable[[], proto.MultiplexResponse]:
-        """Returns the function that waits for the response. It may be called again, as after an exception."""
+        """Returns the function that waits for the response. It may be called again, as after an exception.
+
+        observer gets the response first, also if an exception has interrupted this call, and after timeout.
+        """
         response_count, deadline = self.response_count, time.monotonic() + timeout
         responses: list[proto.MultiplexResponse] = []
         wakeups: SimpleQueue[None] = SimpleQueue()
 
         def record_response(response: proto.MultiplexResponse) -> None:
+            if observer:
+                observer(response)
             responses.append(response)
             wakeups.put(None)
 
         def wait_for_response() -> proto.MultiplexResponse:
             try:
+                while not responses and deadline - time.monotonic() > _HEARTBEAT_INTERVAL:
+                    try:
+                        wakeups.get(timeout=_HEARTBEAT_INTERVAL)
+                    except Empty:
+                        self._send_heartbeat()
                 if not responses:
                     wakeups.get(timeout=max(deadline - time.monotonic(), 0))
             except Empty:
@@ -100,6 +113,13 @@ class Stream:
 
         self.send_request(request, record_response)
         return wait_for_response
+
+    def _send_heartbeat(self) -> None:
+        """The node's ping may be waiting behind a large response, whose progress gRPC does not report."""
+        now = time.monotonic()
+        if self.response_count and now - self._heartbeat_time >= _HEARTBEAT_INTERVAL / 2:
+            self._heartbeat_time = now
+            self.send_request(proto.MultiplexRequest(get_store_info={}), lambda _: None)
 
     def close(self, error: proto.Error) -> None:
         """If this call is interrupted, `wait_until_closed` completes it."""

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import _thread
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -88,6 +89,9 @@ class Subscription:
         self._events: SimpleQueue[bytes | proto.Error] = SimpleQueue()
         self._credits: SimpleQueue[int | None] = SimpleQueue()
         self._fragments = bytearray()
+        self._first_fragment_time = 0.0
+        self.fragmented_transfers: list[tuple[int, float]] = []
+        """The bytes and the seconds of each response in fragments that the last read has returned."""
         # Follows the responses of the last read.
         self._error: proto.Error | None = None
         # The thread has no reference to self, so a feed that is dropped ends its call.
@@ -104,6 +108,7 @@ class Subscription:
         timeout applies to each fragment. Raises ConnectError.
         """
         merged, has_response, byte_count = feed_pb2.SubscribeResponse(), False, 0
+        self.fragmented_transfers = []
         backlog_timeout = 0 if self._events.empty() else _BACKLOG_TIMEOUT
         while self._error is None and not (has_response and byte_count >= _MAX_BUFFERED_BYTES):
             try:
@@ -117,8 +122,13 @@ class Subscription:
             self._credits.put(len(event) + _MESSAGE_OVERHEAD_BYTES)
             message = feed_pb2.SubscribeResponse.FromString(event)
             if fragment := message.commits_fragment:
+                if not self._fragments:
+                    self._first_fragment_time = time.monotonic()
                 self._fragments += fragment
                 continue
+            if self._fragments:
+                duration = time.monotonic() - self._first_fragment_time
+                self.fragmented_transfers.append((len(self._fragments), duration))
             if message.member_addresses:
                 merged.ClearField("member_addresses")
             merged.MergeFromString(bytes(self._fragments) + event)

@@ -7,7 +7,10 @@ use tokio::{
     sync::oneshot,
     task::JoinHandle,
 };
-use xalog_client::{Client, ClientOptions, operation::put};
+use xalog_client::{
+    Client, ClientOptions,
+    operation::{get, put},
+};
 use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
 
 use crate::support::*;
@@ -89,4 +92,16 @@ async fn the_node_limits_the_branch_timeout() {
     branch.execute(vec![put("key", "1")]).await.unwrap();
     wait_until("the key is free", async || try_get(&client, "key").await.is_ok()).await;
     assert_refused(branch.prepare(Vec::new()).await, ErrorCode::AlreadyDecided);
+}
+
+/// The node's ping waits in the proxy for over 3 s, and the response is too small for a window update.
+#[tokio::test]
+async fn a_client_keeps_its_branch_while_a_large_response_crosses_a_slow_link() {
+    let node = TestNode::start();
+    try_put(&node.create_client(), "document", vec![0; 3_900_000]).await.unwrap();
+    let endpoint = delaying_proxy::start_throttling_proxy(node.process.get_endpoint());
+    let client = Client::new(&endpoint, build_client_options()).unwrap();
+    let mut branch = create_branch(&client, "reader").with_stream_binding();
+    branch.execute(vec![get("document")]).await.unwrap();
+    branch.execute_and_commit(vec![put("total", "1")]).await.unwrap();
 }

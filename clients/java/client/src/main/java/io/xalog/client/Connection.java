@@ -4,11 +4,17 @@ import com.google.protobuf.ByteString;
 import io.xalog.v1.Error;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** The stream to one store, which it replaces when the last one has failed or its node is deposed. */
 final class Connection {
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** The interval between the attempts to replace a lost stream without a caller doubles within these bounds. */
+    private static final int MIN_BACKGROUND_INTERVAL_SECONDS = 1;
+    private static final int MAX_BACKGROUND_INTERVAL_SECONDS = 8;
+    /** A caller that arrives during such an attempt waits for its end. */
+    private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(2);
 
     private final String endpoint;
     private final MemberSet members;
@@ -24,6 +30,7 @@ final class Connection {
     private CompletableFuture<MultiplexStream> attempt = CompletableFuture.completedFuture(null);
     /** Null before the first attempt. */
     private Thread attemptThread;
+    private boolean isBackgroundAttempt;
     private long nextAttemptNanos = System.nanoTime();
 
     Connection(String endpoint, ChannelFactory channelFactory, ByteString pinnedStoreId) {
@@ -83,6 +90,13 @@ final class Connection {
             return CompletableFuture.failedFuture(
                     XalogException.createUnavailable("the client is closed", false, null));
         }
+        startAttemptIfNeeded(timeout, false);
+        // Such an attempt may be about to time out, which is no failure of the caller's.
+        return isBackgroundAttempt && !attempt.isDone() ? attempt.exceptionallyCompose(failure -> joinAttempt(timeout))
+                : attempt;
+    }
+
+    private synchronized void startAttemptIfNeeded(Duration timeout, boolean isBackground) {
         // While the heap is full, the thread may have failed even to report its failure.
         if ((attempt.isDone() || !attemptThread.isAlive()) && findOpenStream() == null) {
             CompletableFuture<MultiplexStream> result = new CompletableFuture<>();
@@ -91,8 +105,25 @@ final class Connection {
             thread.start();
             attempt = result;
             attemptThread = thread;
+            isBackgroundAttempt = isBackground;
         }
-        return attempt;
+    }
+
+    /** Only a stream tells an idle client of new members. The attempts end once lostStream has a successor. */
+    private void scheduleReconnection(MultiplexStream lostStream, int intervalSeconds) {
+        if (isClosed()) {
+            return;
+        }
+        try {
+            channelFactory.getEventLoops().schedule(() -> {
+                if (currentStream == lostStream && !isClosed()) {
+                    scheduleReconnection(lostStream, Math.min(2 * intervalSeconds, MAX_BACKGROUND_INTERVAL_SECONDS));
+                    startAttemptIfNeeded(BACKGROUND_TIMEOUT, true);
+                }
+            }, intervalSeconds, TimeUnit.SECONDS);
+        } catch (RejectedExecutionException expected) {
+            // The network threads have ended with the last client.
+        }
     }
 
     /** Has its own thread, so that one caller's timeout or interruption fails no other. */
@@ -104,7 +135,8 @@ final class Connection {
             TimeUnit.NANOSECONDS.sleep(nextAttemptNanos - System.nanoTime());
             nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
             MultiplexStream stream = opener.openStream(timeout);
-            new FailureDetector(stream, members, opener, channelFactory.getEventLoops()).scheduleCheck();
+            Runnable reconnect = () -> scheduleReconnection(stream, MIN_BACKGROUND_INTERVAL_SECONDS);
+            new FailureDetector(stream, members, opener, reconnect, channelFactory.getEventLoops()).scheduleCheck();
             earlierResponseCount = getResponseCount();
             // A transaction must not meet the locks of one that this client has already reported as finished.
             synchronized (pendingDecisions) {

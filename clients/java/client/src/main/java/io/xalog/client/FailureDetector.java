@@ -27,6 +27,7 @@ final class FailureDetector {
     private final MemberSet members;
     private final StreamOpener opener;
     private final ScheduledExecutorService scheduler;
+    private final Runnable closeListener;
     private final long incarnation;
     // Only the checks use the fields below, one at a time.
     private long checkedResponseCount;
@@ -36,12 +37,13 @@ final class FailureDetector {
     /** Null before the first search. */
     private Thread searchThread;
 
-    /** stream must be the latest of opener. */
-    FailureDetector(
-            MultiplexStream stream, MemberSet members, StreamOpener opener, ScheduledExecutorService scheduler) {
+    /** stream must be the latest of opener. The first check that finds it closed runs closeListener. */
+    FailureDetector(MultiplexStream stream, MemberSet members, StreamOpener opener, Runnable closeListener,
+            ScheduledExecutorService scheduler) {
         this.stream = stream;
         this.members = members;
         this.opener = opener;
+        this.closeListener = closeListener;
         this.scheduler = scheduler;
         incarnation = opener.getIncarnation();
     }
@@ -58,6 +60,7 @@ final class FailureDetector {
 
     private void checkStream() {
         if (stream.isClosed()) {
+            closeListener.run();
             return;
         }
         scheduleCheck();

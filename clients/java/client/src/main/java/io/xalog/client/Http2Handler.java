@@ -16,6 +16,7 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Headers;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The client's side of an HTTP/2 connection that has one stream at a time, and so needs no scheduler. Netty reads and
@@ -25,6 +26,8 @@ final class Http2Handler extends ByteToMessageDecoder {
     /** Of the connection, and of each stream. */
     private static final int RECEIVE_WINDOW_SIZE = 8 << 20;
     private static final int FRAME_TYPE_OFFSET = 3;
+    /** A node rolls back the branches of a silent connection, and its ping may wait behind a large response. */
+    private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final NodeChannel channel;
     private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader();
@@ -45,6 +48,7 @@ final class Http2Handler extends ByteToMessageDecoder {
     /** The stream's send window minus initialStreamWindow, which the node may change at any time. */
     private long streamCredit;
     private int unacknowledgedSize;
+    private long acknowledgementNanos = System.nanoTime();
 
     Http2Handler(NodeChannel channel) {
         this.channel = channel;
@@ -107,10 +111,14 @@ final class Http2Handler extends ByteToMessageDecoder {
 
     /** Withholds the window while the call's listener is behind, which bounds the buffered responses. */
     void acknowledgeData() {
-        if (unacknowledgedSize >= RECEIVE_WINDOW_SIZE / 2 && call.hasDemand() && !isClosed()) {
+        boolean isDue = unacknowledgedSize >= RECEIVE_WINDOW_SIZE / 2
+                || unacknowledgedSize >= Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE
+                        && System.nanoTime() - acknowledgementNanos >= MAX_ACKNOWLEDGEMENT_DELAY_NANOS;
+        if (isDue && call.hasDemand() && !isClosed()) {
             writer.writeWindowUpdate(context, 0, unacknowledgedSize, context.newPromise());
             writer.writeWindowUpdate(context, streamId, unacknowledgedSize, context.newPromise());
             unacknowledgedSize = 0;
+            acknowledgementNanos = System.nanoTime();
             context.flush();
         }
     }

@@ -352,4 +352,28 @@ class ConnectionFaultTest extends NodeFixture {
         client.close();
         assertTrue(observer.resolveOutcome(commit.get().getXid()));
     }
+
+    /** The node's ping waits in the proxy for over 3 s, and the response is smaller than half of the window. */
+    @Test
+    void branchSurvivesALargeResponseOnASlowLink() throws Exception {
+        commitPut(KEY, new byte[3_900_000]);
+        FaultProxy proxy = closeAfterTest(new FaultProxy(node.getEndpoint()));
+        proxy.enableReadAhead();
+        proxy.setNanosPerByte(1000);
+        useClient(configureClient(proxy.getEndpoint()));
+        commitLocally(transaction -> {
+            transaction.get(KEY);
+            transaction.put(OTHER_KEY, VALUE);
+        });
+    }
+
+    /** Only a stream tells the client that its store is moving to another address. */
+    @Test
+    void clientWithoutARequestReconnects() throws Exception {
+        FaultProxy proxy = useProxy(Duration.ofMinutes(1));
+        client.getStoreId();
+        MultiplexStream firstStream = client.getNode().findOpenStream();
+        proxy.closeConnections();
+        waitUntil("another stream is open", () -> firstStream.isClosed() && client.getNode().findOpenStream() != null);
+    }
 }

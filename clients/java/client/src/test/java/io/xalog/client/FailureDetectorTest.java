@@ -25,7 +25,7 @@ class FailureDetectorTest extends NodeFixture {
         proxy.setFault(request -> true, Fault.DELAY_REQUEST);
         Queue<Runnable> checks = new ArrayDeque<>();
         MemberSet group = new MemberSet(proxy.getEndpoint() + "+" + node.getEndpoint());
-        new FailureDetector(stream, group, opener, new ScheduledThreadPoolExecutor(0) {
+        new FailureDetector(stream, group, opener, () -> { }, new ScheduledThreadPoolExecutor(0) {
             @Override
             public ScheduledFuture<?> schedule(Runnable check, long delay, TimeUnit unit) {
                 checks.add(check);

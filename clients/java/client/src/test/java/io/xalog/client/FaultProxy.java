@@ -1,6 +1,9 @@
 package io.xalog.client;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -25,7 +28,8 @@ final class FaultProxy implements AutoCloseable {
         public void run() {
             byte[] buffer = new byte[1 << 16];
             try (source; destination) {
-                for (int size = 0; size >= 0; size = source.getInputStream().read(buffer)) {
+                InputStream input = readsAhead ? readAhead() : source.getInputStream();
+                for (int size = 0; size >= 0; size = input.read(buffer)) {
                     if (!discardsBytes) {
                         destination.getOutputStream().write(buffer, 0, size);
                         LockSupport.parkNanos(nanosPerByte * size);
@@ -35,6 +39,23 @@ final class FaultProxy implements AutoCloseable {
                 // One side closed the connection.
             }
         }
+
+        private InputStream readAhead() throws IOException {
+            PipedOutputStream output = new PipedOutputStream();
+            InputStream input = new PipedInputStream(output, 16 << 20);
+            new Thread(() -> {
+                byte[] buffer = new byte[1 << 16];
+                try (output) {
+                    for (int size = 0; size >= 0; size = source.getInputStream().read(buffer)) {
+                        output.write(buffer, 0, size);
+                        output.flush();
+                    }
+                } catch (IOException expected) {
+                    // One side closed the connection.
+                }
+            }).start();
+            return input;
+        }
     }
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -42,6 +63,7 @@ final class FaultProxy implements AutoCloseable {
     private final List<Pipe> responsePipes = new CopyOnWriteArrayList<>();
     private volatile boolean refusesConnections;
     private volatile long nanosPerByte;
+    private volatile boolean readsAhead;
 
     FaultProxy(String nodeEndpoint) throws IOException {
         int nodePort = Integer.parseInt(nodeEndpoint.split(":")[1]);
@@ -86,6 +108,11 @@ final class FaultProxy implements AutoCloseable {
 
     void setNanosPerByte(long nanos) {
         nanosPerByte = nanos;
+    }
+
+    /** Later connections buffer 16 MiB in each direction. */
+    void enableReadAhead() {
+        readsAhead = true;
     }
 
     void setRefusesConnections(boolean isRefusing) {

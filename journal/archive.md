@@ -45,4 +45,3 @@ A model ran the archiver once against SeaweedFS with a private authority in `SSL
 
 - Amazon's S3 is not tested, and HTTPS has no automated test. The refusal of a server that ignores `If-None-Match` has no test.
 - Bases are full copies, although sealed segments never change, and at most one starts in each round.
-- In a directory, an archiver that is killed during a write leaves `object_store`'s temporary file, whose name has a `#`. Pruning does not see it.

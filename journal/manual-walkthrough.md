@@ -45,4 +45,4 @@ It found no wrong answer, and these faults:
 | The upgrade page opened with the rolling procedure, which no upgrade to 0.3.0 can use, and named releases by format alone | It says so first, and maps formats to releases |
 | `status` exits with 0 while a follower is down; an export writes some counters as text; `top` has the column `LIMITS`. The manual omitted all three | It has them |
 | Four pages kept measured figures | They are removed, or link to the journal |
-| The `status` run that passes the fleet check still prints `awaits the check of its fleet restore` | Not fixed. The manual says that its exit status counts |
+| The `status` run that passes the fleet check still prints `awaits the check of its fleet restore` | [Fixed later](bugs/tools-leave-files-or-misreport.md) |

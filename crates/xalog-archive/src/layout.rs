@@ -20,6 +20,7 @@ use crate::{Base, Round, StoreEntry};
 
 pub const ROUNDS_PREFIX: &str = "rounds";
 pub const FIRST_ROUND_PREFIX: &str = "first-round";
+pub const LAST_ROUND_PREFIX: &str = "last-round";
 pub const LAST_ROUND_PATH: &str = "last-round/newest.marker";
 pub const HEARTBEAT_PATH: &str = "last-round/heartbeat.marker";
 pub const STORES_PREFIX: &str = "stores";

@@ -21,6 +21,7 @@ mod round;
 mod round_watch;
 mod storage;
 mod store_source;
+mod temporary_files;
 #[cfg(test)]
 mod tests;
 mod verification;

@@ -6,7 +6,11 @@ use tokio::time::Instant;
 
 use crate::{
     Archive, Result, Round,
-    layout::{FIRST_ROUND_PREFIX, ROUNDS_PREFIX, STORES_PREFIX, get_chunk_path, get_first_round_path},
+    layout::{
+        FIRST_ROUND_PREFIX, LAST_ROUND_PREFIX, ROUNDS_PREFIX, STORES_PREFIX, get_chunk_path,
+        get_first_round_path,
+    },
+    temporary_files::MIN_ABANDONED_AGE,
 };
 
 /// Adds to [`Round::uptime_ms`] the time for which a running archiver has seen no new round, as on a full volume.
@@ -68,6 +72,9 @@ impl Archive {
                 self.delete_recursively(path).await?;
             }
         }
+        for prefix in [FIRST_ROUND_PREFIX, LAST_ROUND_PREFIX] {
+            self.delete_temporary_files(&prefix.into(), MIN_ABANDONED_AGE).await?;
+        }
         Ok(())
     }
 
@@ -97,7 +104,10 @@ impl Archive {
     pub(crate) async fn delete_recursively(&self, path: Path) -> Result<()> {
         let paths = match path.extension() {
             Some(_) => stream::iter([Ok(path)]).boxed(),
-            None => self.objects.list(Some(&path)).map_ok(|object| object.location).boxed(),
+            None => {
+                self.delete_temporary_files(&path, Duration::ZERO).await?;
+                self.objects.list(Some(&path)).map_ok(|object| object.location).boxed()
+            }
         };
         // Another archiver may be pruning too.
         let results = self.objects.delete_stream(paths);

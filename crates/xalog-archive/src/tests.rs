@@ -123,6 +123,33 @@ async fn a_time_without_a_point_gets_the_nearest_points_and_the_gap() {
 }
 
 #[tokio::test]
+async fn pruning_deletes_the_temporary_files_of_a_killed_archiver() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Archive::open(directory.path().to_str().unwrap()).unwrap();
+    write_rounds(&archive, ".b...b...b...").await;
+    let create_file = |name: &str, modification_time| {
+        let path = directory.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::File::create(&path).unwrap().set_modified(modification_time).unwrap();
+        path
+    };
+    let (old_time, recent_time) = (std::time::UNIX_EPOCH, std::time::SystemTime::now());
+    let abandoned_paths = [
+        create_file(&format!("{}#1", get_file_set_path(&create_base(1))), recent_time),
+        create_file("first-round/000000000001.marker#1", old_time),
+        create_file("last-round/newest.marker#1", old_time),
+    ];
+    let kept_paths = [
+        create_file(&format!("{}#1", get_file_set_path(&create_base(13))), old_time),
+        create_file("last-round/newest.marker#2", recent_time),
+        create_file("last-round/heartbeat.marker", old_time),
+    ];
+    archive.prune_objects(1000).await.unwrap();
+    assert_eq!(abandoned_paths.map(|path| path.exists()), [false; 3]);
+    assert_eq!(kept_paths.map(|path| path.exists()), [true; 3]);
+}
+
+#[tokio::test]
 async fn a_clock_that_jumps_forward_and_back_prunes_nothing_early_and_hides_no_time() {
     let archive = create_archive();
     write_rounds(&archive, ".b..+.b..-.b.").await;

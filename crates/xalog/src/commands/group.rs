@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish};
 use tokio::time::{Instant, sleep};
+use xalog_log::format::get_max_format;
 use xalog_replication::{
     ReplicationError,
     control::{MemberList, MemberPhase, MemberSummary, VotingRole},
@@ -375,6 +376,12 @@ pub async fn run_finalize(FinalizeArguments { connection }: FinalizeArguments) -
         let (_, list) = call_leader(&group, ControlRequest::FinalizeUpgrade(())).await?;
         let format = list.members.iter().filter_map(|member| member.max_format).fold(0, u32::max);
         match list.members.iter().find(|member| member.active_format != Some(format)) {
+            None if format < get_max_format() => {
+                return Err(ExitStatus::Refused.with_message(format!(
+                    "the members' binaries support only format {format}, and this one supports {}; upgrade the members first",
+                    get_max_format()
+                )));
+            }
             None => {
                 return Ok(print_line(format_args!(
                     "every member has format {format}, the newest that its binary supports"

@@ -318,6 +318,45 @@ async fn query_leader(
     }
 }
 
+fn print_statuses(
+    endpoints: &[String],
+    results: &[Result<NodeStatus, ClientError>],
+    json: bool,
+) -> anyhow::Result<()> {
+    let nodes = endpoints.iter().map(|endpoint| endpoint.trim()).zip(results);
+    if json {
+        print_line(Value::from_iter(nodes.map(|(endpoint, result)| match result {
+            Ok(status) => format_json(endpoint, status),
+            Err(error) => json!({ "endpoint": endpoint, "state": format_error_state(error), "error": error.to_string() }),
+        })))?;
+    } else {
+        let header =
+            ["ENDPOINT", "STATE", "STORE_ID", "ACTIVE", "IN_DOUBT", "OLDEST", "LOG", "LIVE", "FREE", "NOTES"];
+        print_table(
+            header,
+            &nodes.map(|(endpoint, result)| format_row(endpoint, result)).collect::<Vec<_>>(),
+        )?;
+    }
+    Ok(())
+}
+
+/// Queries the nodes again whose restore the fleet check may have confirmed.
+async fn refresh_unconfirmed_statuses(
+    endpoints: &[String],
+    results: &mut [Result<NodeStatus, ClientError>],
+    options: &ClientOptions,
+) {
+    let refreshes = endpoints.iter().zip(results).map(async |(endpoint, result)| {
+        if result.as_ref().is_ok_and(|status| get_metric(status, "restore_unconfirmed") > 0.0)
+            && let Ok(client) = AdminClient::new(endpoint, options.clone())
+            && let Ok(status) = client.get_status().await
+        {
+            *result = Ok(status);
+        }
+    });
+    join_all(refreshes).await;
+}
+
 pub async fn run(
     Arguments { precedence, mut endpoints, waive_store, safe_to_stop, json, connection }: Arguments,
 ) -> anyhow::Result<()> {
@@ -345,23 +384,8 @@ pub async fn run(
                 || results.iter().flatten().any(|status| status.timeline.is_some());
             (!has_timeline || find_store_exit_status(results).is_some()).then(|| endpoint.trim())
         });
-    let (endpoints, results): (Vec<_>, Vec<_>) =
+    let (endpoints, mut results): (Vec<_>, Vec<_>) =
         stores.into_iter().flat_map(|(addresses, results)| addresses.into_iter().zip(results)).unzip();
-    let nodes = endpoints.iter().map(|endpoint| endpoint.trim()).zip(&results);
-    if json {
-        print_line(Value::from_iter(nodes.map(|(endpoint, result)| match result {
-            Ok(status) => format_json(endpoint, status),
-            Err(error) => json!({ "endpoint": endpoint, "state": format_error_state(error), "error": error.to_string() }),
-        })))?;
-    } else {
-        let header =
-            ["ENDPOINT", "STATE", "STORE_ID", "ACTIVE", "IN_DOUBT", "OLDEST", "LOG", "LIVE", "FREE", "NOTES"];
-        print_table(
-            header,
-            &nodes.map(|(endpoint, result)| format_row(endpoint, result)).collect::<Vec<_>>(),
-        )?;
-    }
-    check_unique_stores(&endpoints, &results)?;
     let nodes = endpoints.iter().zip(&results);
     let mut nodes =
         Vec::from_iter(nodes.filter_map(|(endpoint, result)| Some((endpoint.trim(), result.as_ref().ok()?))));
@@ -370,8 +394,14 @@ pub async fn run(
             nodes.push((address, leader));
         }
     }
-    check_member_timelines(&nodes)?;
-    let check = check_restored_cuts(nodes.into_iter(), unchecked_endpoint, &waive_store, &options).await;
+    let check = async {
+        check_unique_stores(&endpoints, &results)?;
+        check_member_timelines(&nodes)?;
+        check_restored_cuts(nodes.into_iter(), unchecked_endpoint, &waive_store, &options).await
+    }
+    .await;
+    refresh_unconfirmed_statuses(&endpoints, &mut results, &options).await;
+    print_statuses(&endpoints, &results, json)?;
     // A store that does not serve yet must not get the advice for one that is lost.
     let advice = match check.as_ref().map_err(exit_status::find_exit_status) {
         Err(ExitStatus::DamagedStore) => return check,

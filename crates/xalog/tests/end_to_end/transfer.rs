@@ -248,6 +248,6 @@ async fn a_transfer_that_began_on_a_restored_copy_does_not_mark_the_original_sta
     node.run_command(&["import", &input]).assert_failure(8, expected_message);
     node.run_command(&["export", &output, "--retry-timeout=0s"]).assert_failure(5, "LOCK_CONFLICT");
     client.commit(create_commit("blocker")).await.unwrap();
-    fs::remove_file(format!("{output}.partial")).unwrap();
+    assert!(!Path::new(&format!("{output}.partial")).exists(), "a refused export has left a file");
     assert_eq!(node.run_command(&["export", &output, "--json"]).parse_json()["row_count"], 20_000);
 }

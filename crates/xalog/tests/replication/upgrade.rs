@@ -181,6 +181,13 @@ async fn a_group_upgrades_goes_back_and_finalizes_without_a_failed_booking() {
     assert_eq!(try_get(&client, &name).await.unwrap().as_deref(), Some("pending"));
 }
 
+#[test]
+fn finalize_upgrade_fails_if_no_member_has_the_release_of_the_command() {
+    let node = TestNode::start();
+    run_next_release(&["finalize-upgrade", "--endpoint", &node.process.get_endpoint()])
+        .assert_failure(4, "upgrade the members first");
+}
+
 #[tokio::test]
 async fn a_single_node_and_its_backups_keep_their_format_until_the_upgrade_is_finalized() {
     let mut node = TestNode::start();

@@ -334,6 +334,7 @@ pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments
     }
     let resumed = progress.sum_totals();
     export.save_progress(&progress)?;
+    export.outputs.iter_mut().for_each(|output| output.is_kept = true);
     let result = export.copy_parts(&mut progress).await;
     if let Err(error) = result.and(export.save_progress(&progress)) {
         return Err(export.explain_failure(&progress, error).await);

@@ -75,7 +75,8 @@ async fn a_restored_store_refuses_votes_and_commits_until_a_check_of_every_store
     fleet.serve_directory(0, "first-0").await;
     assert_writes_are_refused(&fleet, 0).await;
 
-    fleet.run_command(&["status"]).assert_success();
+    let table = fleet.run_command(&["status"]).assert_success();
+    assert!(!table.contains("awaits the check"), "{table}");
     fleet.cluster.nodes[0].kill().unwrap();
     fs::remove_dir_all(fleet.get_path("first-0/index")).unwrap();
     fleet.serve_directory(0, "first-0").await;

@@ -58,12 +58,16 @@ fn a_number_is_stored_only_with_a_value_type() {
     assert_eq!(node.run_command(&["get", "7"]).assert_success(), "123456789012345678901.10\n");
 }
 
-/// `journal/bugs/csv-import-joins-rows-before-key.md` describes this open bug.
 #[test]
-#[should_panic(expected = "two rows are joined")]
 fn a_missing_quote_after_a_value_of_several_lines_joins_no_rows() {
-    let result = import_file(&TestNode::start(), "value,key\n\"l1\nl2,a\npipe 12\",b\n", &[]);
-    assert_ne!(result.exit_code, Some(0), "two rows are joined");
+    let node = TestNode::start();
+    for flags in [&["--format=csv"][..], &[]] {
+        for content in ["key,value\na,\"l1\nb,pipe 12\"\n", "value,key\n\"l1\nl2,a\npipe 12\",b\n"] {
+            import_file(&node, content, flags).assert_failure(2, "may be a row after a missing quote");
+        }
+    }
+    assert!(scan_rows(&node).is_empty());
+    import_file(&node, "value,key\n\"Pier 1\nKotka, Finland\",a\n", &[]).assert_success();
 }
 
 #[test]
@@ -148,7 +152,7 @@ fn malformed_or_ambiguous_files_are_refused_and_nothing_is_written() {
 fn quotes_and_flags_resolve_an_ambiguous_field() {
     let node = TestNode::start();
     let content = "key\tvalue\na\tC:\\new\nb\t\nc\t\"\"\ntotal\t\\N\n\"\u{feff}d\"\t\"\"\"\"\ne\t\"f\ng\th\"\n\"Sum\"\t1.5";
-    import_file(&node, content, &["--format=csv", "--value-type=text"]).assert_success();
+    import_file(&node, content, &["--format=multiline-csv", "--value-type=text"]).assert_success();
     let rows = [
         ("a", "C:\\new"),
         ("b", ""),

@@ -44,6 +44,20 @@ pub struct OutputFile {
     pub file: File,
     pub partial_path: PathBuf,
     pub initial_length: u64,
+    /// Otherwise the file is deleted when it is dropped, because it is empty and no saved progress needs it.
+    pub is_kept: bool,
+}
+
+impl Drop for OutputFile {
+    fn drop(&mut self) {
+        if !self.is_kept
+            && let (Ok(own), Ok(named)) = (self.file.metadata(), self.partial_path.symlink_metadata())
+            && own.ino() == named.ino()
+        {
+            // The export has failed with an error of its own.
+            let _ = fs::remove_file(&self.partial_path);
+        }
+    }
 }
 
 fn get_partial_path(path: &Path) -> PathBuf {
@@ -57,12 +71,13 @@ impl OutputFile {
         let file = file.with_context(|| format!("cannot create {partial_path:?}"))?;
         file.try_lock().with_context(|| format!("another export is writing {partial_path:?}"))?;
         let metadata = file.metadata()?;
+        anyhow::ensure!(metadata.nlink() > 0, "another export has just deleted {partial_path:?}");
         if metadata.nlink() > 1 {
             let message =
                 format!("{partial_path:?} has another hard link; replace it by a copy, or delete it");
             return Err(ExitStatus::InvalidArgument.with_message(message));
         }
-        Ok(Self { file, partial_path, initial_length: metadata.len() })
+        Ok(Self { file, partial_path, initial_length: metadata.len(), is_kept: metadata.len() > 0 })
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use csv::ByteRecord;
 
 use super::{
-    BYTE_ORDER_MARK, InputArguments, Row, RowResult, RowVisitor, create_syntax_error,
+    BYTE_ORDER_MARK, Format, InputArguments, Row, RowResult, RowVisitor, create_syntax_error,
     csv_records::{Record, RecordReader, create_reader},
     fields::{Field, ValueType, decode_utf8, describe_ambiguous_number, quote_text},
 };
@@ -161,14 +161,15 @@ impl Header {
     fn check_no_joined_rows(&self, record: &ByteRecord) -> Result<(), String> {
         let count_fields = |line: &[u8]| line.split(|byte| *byte == self.delimiter).count();
         for (index, field) in record.iter().enumerate() {
-            let Some(line_end) = field.iter().position(is_line_end) else { continue };
-            let last_line = field.rsplit(is_line_end).next().unwrap_or_default();
-            if index + count_fields(&field[..line_end]) >= self.names.len()
+            let mut lines = field.rsplit(is_line_end);
+            let last_line = lines.next().unwrap_or_default();
+            // The field may have had several lines before the one that lacks its quote.
+            if lines.any(|line| index + count_fields(line) >= self.names.len())
                 && count_fields(last_line) + record.len() - (index + 1) >= self.names.len()
             {
                 return Err(format!(
                     "field {} ends with the line {}, which may be a row after a missing quote; add that quote, or pass \
-                     --format csv to store the lines as one field",
+                     --format multiline-csv to store the lines as one field",
                     index + 1,
                     quote_bytes(last_line)
                 ));
@@ -204,7 +205,7 @@ impl Header {
 
     fn parse_row(&self, record: &Record, arguments: &InputArguments) -> RowResult {
         self.check_shape(&record.fields, arguments)?;
-        if arguments.format.is_none() {
+        if !matches!(arguments.format, Some(Format::MultilineCsv)) {
             self.check_no_joined_rows(&record.fields)?;
         }
         let (key, value) = (

@@ -36,6 +36,8 @@ enum Format {
     Json,
     /// With a header, and commas, semicolons, tabs or vertical bars
     Csv,
+    /// CSV in which a quoted field may have lines that look like rows
+    MultilineCsv,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -152,7 +154,7 @@ impl InputArguments {
             _ => Format::Csv,
         };
         match self.format.unwrap_or(detected_format) {
-            Format::Csv => csv_rows::read_rows(text, &sample, self, visit_row),
+            Format::Csv | Format::MultilineCsv => csv_rows::read_rows(text, &sample, self, visit_row),
             Format::Json if self.key_column.is_some() || self.value_column.is_some() => Err(
                 create_syntax_error("--key-column and --value-column apply to CSV, but the input is JSON"),
             ),

@@ -1,5 +1,5 @@
 /*
- * The repair of a damaged batch without a leader (`restore_batch`), in one segment file.
+ * The repair of a damaged batch without a leader (`is_own_batch`), in one segment file.
  *
  * Any member may start an incarnation from any prefix of its file, and a deposed leader may go on writing, so the
  * files diverge in more ways than elections permit. A batch has one or two blocks. Only member 0 is damaged, and its
@@ -10,11 +10,11 @@
  */
 
 #define OWN_HEADER 1       /* An intact header at the location must have the received batch's incarnation */
-#define NEXT_HEADER 2      /* Otherwise there must be one just after the received batch */
-#define SAME_INCARNATION 3 /* A later incarnation in that header is not enough */
+#define NEXT_HEADER 2      /* Otherwise a batch from there on must have it, by its header, the manifest or log/synced */
+#define SAME_INCARNATION 3 /* A later incarnation of that batch is not enough */
 #define SINGLE_WRITE 4     /* An incarnation writes each location once */
 #define WHOLE_FILE 5       /* No batch of a replaced history remains after the end of the log */
-#define REPAIR 6           /* Not a rule: this violation shows that the search reaches a repair by the next header */
+#define REPAIR 6           /* Not a rule: this violation shows that the search reaches a repair without the own header */
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -77,7 +77,8 @@ active proctype run_members() {
     :: member == 0 && block < files[member].end ->
       select (batch : 1 .. MAX_INCARNATION);
       batch = WRITTEN_BATCH(batch, block);
-      next_incarnation = HEADER(member, block + LENGTH(batch));
+      select (next_incarnation : block .. BLOCK_COUNT);
+      next_incarnation = INCARNATION(BATCH(member, next_incarnation));
       if
       :: batch && HEADER(member, block) && (HEADER(member, block) == INCARNATION(batch) || !HAS(OWN_HEADER)) ->
         assert(BATCH(member, block) == batch)

@@ -297,6 +297,12 @@ impl StoreFiles {
             .and_then(|bytes| metadata_file::decode(&bytes, &path).ok().map(|header| (bytes.into(), header))))
     }
 
+    /// The incarnation of the first batch of `segment`, if an earlier call has read its header.
+    pub(crate) fn find_known_incarnation(&self, segment: SegmentId) -> Option<u64> {
+        let headers = self.headers.lock();
+        headers.iter().find(|(known, ..)| *known == segment).map(|(_, incarnation, _)| *incarnation)
+    }
+
     /// Must be called when a listed segment is replaced.
     pub fn forget_headers(&self) {
         self.headers.lock().clear();

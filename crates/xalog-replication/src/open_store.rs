@@ -28,7 +28,7 @@ const TABLE_BUDGET_INTERVAL: Duration = Duration::from_millis(500);
 /// One incarnation of the store.
 pub struct OpenStore {
     pub engine: Engine,
-    files: Arc<StoreFiles>,
+    pub(crate) files: Arc<StoreFiles>,
     /// Unset while this incarnation has had no follower.
     pub replicator: OnceLock<Weak<LeaderReplicator>>,
     /// The pins of running backups, with the times at which they expire.

@@ -11,7 +11,7 @@ use tokio::{
 };
 use xalog_engine::TableSummary;
 use xalog_log::{
-    Batch, Location, Log, LogDirectory, LogError, Manifest, PinHolder, ReadError, SegmentId, SegmentPin,
+    Batch, Location, LogDirectory, LogError, Manifest, PinHolder, ReadError, SegmentId, SegmentPin,
     SegmentReader,
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
 };
@@ -20,7 +20,8 @@ use xalog_platform::file_system::ReadMode;
 use crate::{
     error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
-    file_set::{MAX_CHUNK_SIZE, catch_file_damage, find_readable_header},
+    file_set::{MAX_CHUNK_SIZE, StoreFiles, catch_file_damage, find_readable_header},
+    open_store::OpenStore,
     protocol::{Request, run_blocking},
     replicator::{FollowerState, LeaderReplicator, RepairRequest, ReplicatorState},
     tuning::{HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
@@ -28,7 +29,14 @@ use crate::{
 
 /// A follower may still have a sealed segment of the same number from an earlier leader. Without a header
 /// that names this segment's incarnation, only equal bytes after the header identify the batch.
-fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool, LogError> {
+fn is_of_own_segment(
+    directory: &LogDirectory,
+    files: &StoreFiles,
+    batch: &Batch<'_>,
+) -> Result<bool, LogError> {
+    if let Some(incarnation) = files.find_known_incarnation(batch.location.segment) {
+        return Ok(incarnation == batch.header.incarnation);
+    }
     if let Some(header) = find_readable_header(&mut directory.open_reader(batch.location.segment)?)? {
         return Ok(header.incarnation == batch.header.incarnation);
     }
@@ -73,7 +81,13 @@ pub(crate) fn is_of_own_history(
 
 /// Returns false, without any effect, if `bytes` may not be the batch that was at `location`. `is_matched` says
 /// that their sender has this log's head segments.
-fn overwrite_batch(log: &Log, location: Location, bytes: &[u8], is_matched: bool) -> Result<bool, LogError> {
+fn overwrite_batch(
+    store: &OpenStore,
+    location: Location,
+    bytes: &[u8],
+    is_matched: bool,
+) -> Result<bool, LogError> {
+    let log = store.engine.get_log();
     let tag = SegmentTag::new(log.get_identity().salt, location.segment);
     let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else { return Ok(false) };
     let read_header = |location: Location| log.open_reader(location.segment)?.read_header(location.offset);
@@ -81,7 +95,7 @@ fn overwrite_batch(log: &Log, location: Location, bytes: &[u8], is_matched: bool
         true => {
             is_matched || is_of_own_history(&log.get_manifest(), log.get_tip().sequence, &batch, read_header)?
         }
-        false => is_of_own_segment(log, &batch)?,
+        false => is_of_own_segment(log, &store.files, &batch)?,
     };
     if !is_own {
         return Ok(false);
@@ -289,7 +303,7 @@ impl LeaderReplicator {
                 );
             holders.extend(is_holder.then(|| address.to_owned()));
             let (Some((Ok(bytes), is_matched)), replicator) = (reply, self.clone()) else { continue };
-            let job = move || Ok(overwrite_batch(replicator.engine.get_log(), location, &bytes, is_matched)?);
+            let job = move || Ok(overwrite_batch(&replicator.store, location, &bytes, is_matched)?);
             if run_blocking(&self.member.environment, job).await? {
                 tracing::warn!(segment = %location.segment, offset = location.offset, address, "repaired a damaged batch");
                 return Ok(());

@@ -79,8 +79,7 @@ async fn damage_only_header_of_sealed_segment(fixture: &Fixture) {
     let mut reader = log.open_reader(segment.unwrap()).unwrap();
     let offsets = (0..reader.get_file_length() as u32).step_by(BLOCK_SIZE);
     for offset in Vec::from_iter(offsets.filter(|offset| reader.read_header(*offset).unwrap().is_some())) {
-        let leader_index = (0..2).find(|index| fixture.get_report(*index).role == MemberRole::Leader);
-        fixture.processes[leader_index.unwrap()].host.disk.make_block_unreadable(&path, offset.into());
+        fixture.processes[LEADER_INDEX].host.disk.make_block_unreadable(&path, offset.into());
     }
 }
 
@@ -92,18 +91,46 @@ async fn assert_rows_are_intact(fixture: &mut Fixture) -> usize {
 }
 
 #[test]
-fn the_preferred_of_two_voters_follows_until_its_sealed_segment_without_a_header_is_repaired() {
+fn the_preferred_of_two_voters_follows_until_its_damaged_cleaner_output_is_replaced() {
+    let has_election = Cell::new(false);
     run_schedule_with(2, async |mut fixture| {
         fixture.preferred_index = Some(RETAINED_INDEX);
         fixture.restart_process(RETAINED_INDEX);
         fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
-        damage_only_header_of_sealed_segment(&fixture).await;
-        assert_eq!(assert_rows_are_intact(&mut fixture).await, 1);
+        let path = clean_rows(&fixture.leader_engine).await;
+        fixture.processes[RETAINED_INDEX].host.disk.flip_bit(path, 1000, 0);
+        if assert_rows_are_intact(&mut fixture).await == 0 {
+            return;
+        }
+        has_election.set(true);
         sleep(Duration::from_secs(5)).await;
         assert_eq!(fixture.get_report(LEADER_INDEX).role, MemberRole::Leader);
         fixture.run_command(ControlRequest::TransferLeadership(format_address(RETAINED_INDEX))).await;
         fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
         assert_eq!(assert_rows_are_intact(&mut fixture).await, 0);
+    });
+    assert!(has_election.get());
+}
+
+#[test]
+fn a_leader_repairs_a_bad_sector_in_the_only_header_of_a_sealed_segment() {
+    let check_repair = async |mut fixture: Fixture| {
+        damage_only_header_of_sealed_segment(&fixture).await;
+        assert_eq!(assert_rows_are_intact(&mut fixture).await, 0);
+    };
+    run_schedule_with(2, check_repair);
+    run_with_learner(check_repair);
+}
+
+/// An open bug: see `journal/bugs/bad-sector-needs-operator.md`.
+#[test]
+#[should_panic(expected = "DataCorrupted")]
+fn a_restarted_sole_voter_repairs_a_bad_sector_in_the_only_header_of_a_sealed_segment() {
+    run_with_learner(async |mut fixture| {
+        damage_only_header_of_sealed_segment(&fixture).await;
+        fixture.restart_process(LEADER_INDEX);
+        fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
+        assert_rows_are_intact(&mut fixture).await;
     });
 }
 
@@ -284,6 +311,26 @@ fn a_group_elects_if_each_copy_has_other_damage_after_its_checkpoint() {
             fixture.wait_for_members(&Vec::from_iter(0..voter_count)).await;
         });
     }
+}
+
+/// An open bug: see `journal/bugs/distinct-damage-blocks-start.md`.
+#[test]
+#[should_panic(expected = "no member leads")]
+fn a_group_elects_if_each_copy_lacks_another_segment() {
+    run_schedule_with(2, async |mut fixture| {
+        clean_rows(&fixture.leader_engine).await;
+        sleep(Duration::from_secs(5)).await;
+        let log = fixture.leader_engine.get_log();
+        let segments = log.list_segments().into_iter().filter(|segment| !segment.is_head());
+        let paths = Vec::from_iter(segments.map(|segment| log.get_segment_path(segment)));
+        for (index, disk) in [0, 1].map(|index| fixture.copy_disk(index)).iter().enumerate() {
+            disk.delete_file(&paths[index]);
+            fixture.start_process(index, disk);
+        }
+        let leadership = timeout(Duration::from_secs(20), fixture.later_leaderships.select_next_some()).await;
+        fixture.leader_engine = leadership.expect("no member leads").engine;
+        assert_rows_are_intact(&mut fixture).await;
+    });
 }
 
 #[test]

@@ -43,7 +43,7 @@ I took rule 1 to cost no liveness. But a former leader with a damaged value in a
 
 `model/unreplicated.pml` checks rule 6 in Spin, for two, three and five voters and a learner, and refutes six mutations. Those of the evidence lose no record, because a member without a tip is not admitted; they cost a vote for an acknowledged batch. The model has one batch, atomic elections and no restart of another member.
 
-`model/tail_repair.pml` checks [the repair without a leader](bugs/distinct-damage-blocks-start.md): it writes only the batch that the copy had there. The model came after the code, and found no fault in 84,142 states of three blocks and three incarnations. It refutes five mutations. Its first version took the batch from the other of two members, and so missed the mutation that leaves a replaced history after the log's end, which needs a third copy. It has no checkpoint, and does not check that the repair ends.
+`model/tail_repair.pml` checks [the repair without a leader](bugs/distinct-damage-blocks-start.md): it writes only the batch that the copy had there. The model came after the code, and found no fault in 86,146 states of three blocks and three incarnations. It refutes five mutations. Its first version took the batch from the other of two members, and so missed the mutation that leaves a replaced history after the log's end, which needs a third copy. It has no checkpoint, and does not check that the repair ends.
 
 ## Limits
 

@@ -22,7 +22,7 @@ Take two runs. In one, the power fails before the last batch's sync returns, and
 
 `log/synced` has two blocks, which alternate, so a torn write spares the previous position. A position is written only after its batch's sync, so it is true after every crash, and no ordinary crash is refused. A start first restores the last batch from its copy, as before. If the log still ends before the position, that is corruption.
 
-- A start that has adopted a batch without a reply records that too, since it serves those records.
+- A start that has adopted a batch without a reply records that too, since it serves those records. A store that has never had followers records every start, so that [an unreadable block after the last position](bugs/bad-sector-needs-operator.md) provably hides nothing.
 - A missing, damaged or unreadable file proves nothing, and prevents no start.
 - A file set that replaces the log deletes the file.
 - 0.3.0 neither reads nor deletes the file, so it is written in format 4 too. That release can replace the log beneath it, so a position counts only while the log has no later incarnation.

@@ -67,6 +67,7 @@ There is one control message. At every tick, and at once after a change, each me
 
 20. `SINGLE_PROCESS`. Only a process that has answered at a member's address is that member, and [a claim](single-process.md) ends the admission of any other.
 21. `STOP_REQUEST`. A member announces its shutdown. If its next process would lack witnesses, the leader first [demotes the silent voters](demotion.md#a-demotion-before-a-shutdown), even if they may be admitted. That process needs the usual witnesses (`SHUTDOWN_WITNESS`).
+22. `FIRST_MEMBERSHIP`. A directory without a store accepts only a membership that lists [a member at an address of its `--peer`](bugs/other-store-captures-empty-directory.md).
 
 ### Format 3
 

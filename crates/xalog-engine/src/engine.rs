@@ -193,13 +193,13 @@ impl Engine {
     /// What another copy needs to admit values as the leader. Uses no disk.
     pub fn get_leader_demand(&self) -> SpaceDemand {
         let node = self.get_node();
-        node.space.get_leader_demand(node.state.index.get_statistics().disk_bytes)
+        node.space.get_leader_demand(node.get_store_view().get_index_size())
     }
 
     /// What another copy needs to admit values, if this volume is full. Uses no disk.
     pub fn get_successor_demand(&self) -> Option<SpaceDemand> {
         let node = self.get_node();
-        node.space.get_successor_demand(node.state.index.get_statistics().disk_bytes)
+        node.space.get_successor_demand(node.get_store_view().get_index_size())
     }
 
     /// Whether work is refused until a checkpoint is published. A full volume counts only while a disk keeps that work

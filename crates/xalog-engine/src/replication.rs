@@ -8,7 +8,7 @@ use tokio::{sync::MutexGuard, time::sleep};
 pub use xalog_index::is_table_file_intact;
 use xalog_index::{IndexState, TableSummary};
 use xalog_log::{
-    IoAction, Log, LogError, LogPosition, Manifest, PinHolder, REPLICATED_PROPERTY, RecordBuffer,
+    IndexSize, IoAction, Log, LogError, LogPosition, Manifest, PinHolder, REPLICATED_PROPERTY, RecordBuffer,
     ReplicaSpace, SegmentId, SegmentPin, StoreId, metadata_file,
 };
 use xalog_proto::Bytes;
@@ -78,7 +78,12 @@ impl StoreView<'_> {
 
     /// The space of the follower that has the most.
     pub(crate) fn estimate_follower_space(&self, manifest: &Manifest) -> Option<ReplicaSpace> {
-        self.log.get_replicator()?.estimate_space(manifest, self.state.index.get_statistics().disk_bytes)
+        self.log.get_replicator()?.estimate_space(manifest, self.get_index_size())
+    }
+
+    pub(crate) fn get_index_size(&self) -> IndexSize {
+        let statistics = self.state.index.get_statistics();
+        IndexSize { byte_count: statistics.disk_bytes, table_count: statistics.table_count as u64 }
     }
 
     /// The free space and the reserve: of this volume, or of the follower that has the most if that is less.

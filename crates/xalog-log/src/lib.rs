@@ -60,7 +60,9 @@ pub use reader::{Batch, SegmentReader, ValueDamageCheck};
 pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};
 pub use record_walk::{RecordPosition, RecordWalk};
 pub use recovery::{LogEnd, RecoveringLog, ReplayCursor, TornTail};
-pub use replication::{LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, ReplicaSpace, Replicator};
+pub use replication::{
+    IndexSize, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, ReplicaSpace, Replicator,
+};
 pub use sealed_writer::SealedWriter;
 pub use segment::{Location, LogPosition, SegmentId};
 pub use segment_lengths::SegmentLengths;

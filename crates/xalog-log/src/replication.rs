@@ -82,6 +82,13 @@ pub struct ReplicaSpace {
     pub has_file_set_failed: bool,
 }
 
+/// A store's current tables, which every other copy must receive.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IndexSize {
+    pub byte_count: u64,
+    pub table_count: u64,
+}
+
 /// Keeps other copies of the log.
 pub trait Replicator: Send + Sync {
     /// Called for each batch in order, before the batch that ends at `tip` is written. Those after `synced_tip` cannot be
@@ -95,9 +102,8 @@ pub trait Replicator: Send + Sync {
     fn has_members(&self) -> bool;
     /// Whether the copies have room for more of the cleaner's output than `manifest` lists.
     fn permits_cleaning(&self, manifest: &Manifest) -> bool;
-    /// The space of the counting copy that has the most, if that is known, for a store of `manifest` and of
-    /// `index_bytes` in tables.
-    fn estimate_space(&self, _manifest: &Manifest, _index_bytes: u64) -> Option<ReplicaSpace> {
+    /// The space of the counting copy that has the most, if that is known, for a store of `manifest` and `index_size`.
+    fn estimate_space(&self, _manifest: &Manifest, _index_size: IndexSize) -> Option<ReplicaSpace> {
         None
     }
     /// Returns whether a damaged batch of the segment was replaced with an intact copy.

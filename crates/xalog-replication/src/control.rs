@@ -11,6 +11,7 @@ mod degradation;
 mod delays;
 mod disk_probe;
 mod election;
+mod first_membership;
 mod follower;
 mod forced_removal;
 mod leader;
@@ -34,7 +35,7 @@ pub use self::{
     commands::{Command, CommandError},
     degradation::HealthReport,
     delays::{Delay, HealthSample},
-    leader::{FollowerPlan, ReplicationPlan, Successor},
+    leader::{Ability, FollowerPlan, Readiness, ReplicationPlan, Successor},
     leader_health::{LogPhase, TransferCause},
     membership::{MAX_VOTER_COUNT, Member, MemberKind, Membership, Version, VoterSet},
     messages::{DamageReport, Heartbeat, MemberRole, RecordId, StepDownReport, StoredState, Tip},
@@ -44,6 +45,7 @@ use self::{
     degradation::HealthMonitor,
     disk_probe::DiskProbe,
     election::{Campaign, ElectionTimers},
+    first_membership::PeerDirectories,
     follower::LagMonitor,
     forced_removal::ForcedRemoval,
     leader::Leadership,
@@ -166,10 +168,9 @@ pub enum Event {
         serial_number: u64,
         engine: EngineReport,
     },
-    /// The followers of this leader that lack the index or the space to serve. Their priority counts as 0.
-    FollowersObserved {
-        unready_ids: Vec<u64>,
-    },
+    FollowersObserved(Readiness),
+    /// Ends [`Action::ProbeIndexVolume`].
+    IndexVolumeProbed,
     /// A connection of this leader's session with a follower has failed.
     SessionFailed {
         follower_id: u64,
@@ -228,6 +229,8 @@ pub enum Action {
         address: Option<String>,
         cause: TransferCause,
     },
+    /// Writes to `index/`, if that has a volume of its own.
+    ProbeIndexVolume,
     /// The answer to [`Event::Command`], which has succeeded otherwise.
     RejectCommand(CommandError),
 }
@@ -267,6 +270,12 @@ pub struct Machine {
     /// At the last call of a leader, it lagged or was in [`Heartbeat::unready_ids`]. It does not change during an election,
     /// so that all members compute the same ranks.
     is_unready: bool,
+    /// No follower of its last leadership was ready, and no leader has called it since. It may be the cause, so it ranks
+    /// like them.
+    lacks_ready_follower: bool,
+    /// [`Readiness::full_ids`] of this member's leadership, or of the last leader that has called it.
+    full_ids: Vec<u64>,
+    peer_directories: PeerDirectories,
     /// Counts the steps, and so orders heartbeats and observations.
     serial_number: u64,
     peers: Peers,
@@ -298,6 +307,9 @@ impl Machine {
             is_stopping: false,
             is_stop_requested: false,
             is_unready: false,
+            lacks_ready_follower: false,
+            full_ids: Vec::new(),
+            peer_directories: PeerDirectories::default(),
             serial_number: 0,
             peers: Peers::default(),
             timers: ElectionTimers::default(),
@@ -344,7 +356,9 @@ impl Machine {
             }
             Event::ProbeDue => self.send_probes(),
             Event::DiskProbeRequested => self.request_disk_probe(),
+            Event::IndexVolumeProbed => self.disk_probe.finish_index_probe(),
             Event::HeartbeatReceived(heartbeat) => {
+                self.record_peer_call(&heartbeat);
                 if let Some(latest) = self.peers.record_request(heartbeat, &self.stored.membership) {
                     self.obey_heartbeat(&latest);
                     self.record_leader_call(&latest);
@@ -359,6 +373,7 @@ impl Machine {
                 if let Some(latest) =
                     self.peers.record_reply(&address, serial_number, reply, has_host_answered)
                 {
+                    self.record_peer_reply(&address, &latest);
                     self.obey_heartbeat(&latest);
                 }
             }
@@ -375,7 +390,7 @@ impl Machine {
                 self.set_log(log)
             }
             Event::EngineObserved { serial_number, engine } => self.observe_engine(serial_number, engine),
-            Event::FollowersObserved { unready_ids } => self.set_unready_ids(unready_ids),
+            Event::FollowersObserved(readiness) => self.set_readiness(readiness),
             Event::SessionFailed { follower_id } => self.record_session_failure(follower_id),
             Event::ResourcesExhausted => self.step_down_and_abstain("it lacks file descriptors or memory"),
             Event::StateStored { stored, log } if self.pending_state.as_ref() == Some(&stored) => {
@@ -467,6 +482,7 @@ impl Machine {
             .list_other_members()
             .map(|member| &member.address)
             .chain(self.list_awaited_peers())
+            .chain(self.list_discovery_addresses())
             .cloned()
             .collect();
         self.peers.set_addresses(&addresses);
@@ -511,6 +527,9 @@ impl Machine {
             requests_disk_probe: self.disk_probe.request_tick_count > 0,
             has_recent_write: Some(self.disk_probe.has_recent_write()),
             unready_ids: self.get_unready_ids().into(),
+            full_ids: self.full_ids.clone(),
+            is_unready: self.is_unready || self.lacks_ready_follower,
+            peer_directories: self.get_peer_directories().cloned(),
             has_caught_up: self.has_caught_up(),
             silent_ids: silent_members.map(|member| member.id).collect(),
             leader_id: self.timers.leader_id,

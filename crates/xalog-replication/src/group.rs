@@ -5,6 +5,7 @@ mod client_hosts;
 mod commands;
 mod confirmation;
 mod heartbeats;
+mod index_probe;
 mod lifecycle;
 mod outdated_archivers;
 mod startup;
@@ -181,6 +182,7 @@ impl GroupMember {
                 Action::TransferLeadership { address, cause } => {
                     self.transport.spawn(Box::pin(self.clone().transfer_unless_busy(address, cause)))
                 }
+                Action::ProbeIndexVolume => self.transport.spawn(Box::pin(self.clone().probe_index_volume())),
                 Action::RejectCommand(CommandError::Refused(reason)) => {
                     result = Err(ReplicationError::Refused(reason))
                 }

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot};
 use xalog_engine::Engine;
-use xalog_log::{LogStatistics, LogTip, Manifest, ReplicaSpace, Replicator, SegmentId};
+use xalog_log::{IndexSize, LogStatistics, LogTip, Manifest, ReplicaSpace, Replicator, SegmentId};
 
 pub use self::state::{FollowerState, ReplicatorState};
 use crate::{
     condition::Watched,
-    control::{EngineReport, LogPhase, ReplicationPlan, Version},
+    control::{EngineReport, LogPhase, Readiness, ReplicationPlan, Version},
     error::Result,
     group::GroupMember,
     open_store::OpenStore,
@@ -62,9 +62,9 @@ impl Replicator for LogHook {
         self.state.lock().permits_cleaning(manifest)
     }
 
-    fn estimate_space(&self, manifest: &Manifest, index_bytes: u64) -> Option<ReplicaSpace> {
+    fn estimate_space(&self, manifest: &Manifest, index_size: IndexSize) -> Option<ReplicaSpace> {
         let spaces = self.state.lock().list_voter_spaces();
-        spaces.estimate_least_space(manifest, index_bytes)
+        spaces.estimate_least_space(manifest, index_size)
     }
 
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {
@@ -201,29 +201,34 @@ impl LeaderReplicator {
         }
     }
 
-    /// The followers that would have to rebuild their index as the leader, or would refuse values.
-    pub fn list_unready_ids(&self) -> Vec<u64> {
-        let (manifest, demand) = (self.engine.get_log().get_manifest(), self.engine.get_leader_demand());
-        let describe_follower = |follower: &FollowerState| {
-            (follower.id, follower.space_report.clone().filter(|_| follower.has_index))
+    pub fn assess_readiness(&self) -> Readiness {
+        let (manifest, successor_demand) =
+            (self.engine.get_log().get_manifest(), self.engine.get_successor_demand());
+        let demand = successor_demand.unwrap_or_else(|| self.engine.get_leader_demand());
+        let describe_follower =
+            |follower: &FollowerState| (follower.id, follower.has_index, follower.space_report.clone());
+        let (leader_id, followers) = {
+            let state = self.state.lock();
+            (state.plan.leader_id, Vec::from_iter(state.followers.values().map(describe_follower)))
         };
-        let reports = Vec::from_iter(self.state.lock().followers.values().map(describe_follower));
-        reports
-            .into_iter()
-            .filter(|(_, report)| {
-                !report.as_ref().is_some_and(|report| report.meets_demand(&manifest, demand))
-            })
-            .map(|(id, _)| id)
-            .collect()
+        let mut readiness = Readiness::default();
+        readiness.full_ids.extend(successor_demand.map(|_| leader_id));
+        for (id, has_index, report) in followers {
+            let has_space = report.map(|report| report.meets_demand(&manifest, demand));
+            readiness.unready_ids.extend((!has_index || has_space != Some(true)).then_some(id));
+            readiness.full_ids.extend((has_space == Some(false)).then_some(id));
+        }
+        readiness
     }
 
     /// Whether a successor would admit the values that this leader refuses. It needs space itself, and followers with
     /// space, which this member is not. So the successor of a full member never transfers the leadership back to it.
     fn can_successor_store_values(&self) -> bool {
         let Some(demand) = self.engine.get_successor_demand() else { return false };
-        let (manifest, reports) =
-            (self.engine.get_log().get_manifest(), self.state.lock().list_current_reports());
-        reports.is_some_and(|reports| reports.iter().all(|report| report.meets_demand(&manifest, demand)))
+        let (manifest, mut reports) =
+            (self.engine.get_log().get_manifest(), self.state.lock().collect_current_reports());
+        reports.retain(|_, report| report.meets_demand(&manifest, demand));
+        self.state.lock().plan.membership.is_write_quorum(|id| reports.contains_key(&id))
     }
 }
 

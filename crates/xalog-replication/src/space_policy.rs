@@ -5,10 +5,10 @@
 //! for which [`ReplicatorState::can_spare_follower`] holds gets only spare space and bandwidth, and nothing waits for
 //! it. See `journal/slow-follower.md`.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use xalog_engine::RESERVED_INODE_COUNT;
-use xalog_log::{Manifest, ReplicaSpace, SegmentId};
+use xalog_log::{IndexSize, Manifest, ReplicaSpace, SegmentId};
 
 use crate::{
     replicator::{FollowerState, ReplicatorState},
@@ -72,9 +72,9 @@ pub struct VoterSpaces {
 
 impl VoterSpaces {
     /// The space of the fullest follower in the write quorum with the most.
-    pub fn estimate_least_space(&self, manifest: &Manifest, index_bytes: u64) -> Option<ReplicaSpace> {
+    pub fn estimate_least_space(&self, manifest: &Manifest, index_size: IndexSize) -> Option<ReplicaSpace> {
         let mut ranking = Vec::from_iter(self.followers.iter().map(|follower| {
-            (follower, follower.report.estimate_space(manifest, index_bytes, follower.has_file_set_failed))
+            (follower, follower.report.estimate_space(manifest, index_size, follower.has_file_set_failed))
         }));
         ranking.sort_by_key(|(follower, space)| follower.compute_rank(space));
         Some(ranking.get(ranking.len().saturating_sub(self.required_count))?.1)
@@ -116,16 +116,15 @@ impl ReplicatorState {
         }
     }
 
-    /// The reports of the other voters. `None` unless they are a write quorum, and each keeps up with batches and files.
-    pub fn list_current_reports(&self) -> Option<Vec<Arc<SpaceReport>>> {
-        let keeps_up = |follower: &FollowerState| {
+    /// By ID, the reports of the other voters that keep up with batches and files.
+    pub fn collect_current_reports(&self) -> BTreeMap<u64, Arc<SpaceReport>> {
+        let keeps_up = |follower: &&FollowerState| {
             follower.is_counting
                 && follower.checkpoint_error.is_none()
                 && follower.confirmed_tip.is_some_and(|tip| self.has_batches_after(tip))
         };
-        let reports =
-            self.list_voters().map(|follower| follower.space_report.clone().filter(|_| keeps_up(follower)));
-        reports.collect::<Option<_>>().filter(|_| self.plan.can_spare_leader())
+        let followers = self.list_voters().filter(keeps_up);
+        followers.filter_map(|follower| Some((follower.id, follower.space_report.clone()?))).collect()
     }
 
     /// The cleaner waits for a write quorum, so that quorum's copies can always be updated without being discarded.

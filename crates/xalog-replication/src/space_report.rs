@@ -6,7 +6,7 @@ use std::sync::Arc;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use xalog_engine::SpaceDemand;
-use xalog_log::{Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId, SegmentLengths};
+use xalog_log::{IndexSize, Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId, SegmentLengths};
 
 #[derive(Clone, Debug)]
 pub struct SpaceReport {
@@ -14,11 +14,15 @@ pub struct SpaceReport {
     pub available_bytes: u64,
     /// Likewise for the volume of `index/`, which may be the same.
     pub index_available_bytes: u64,
+    /// Whether that is another volume. False from release 0.3.0.
+    pub has_index_volume: bool,
     /// The free inodes and those of the reserve, on the volume that has fewer. `u64::MAX` if neither has a limit.
     pub available_inode_count: u64,
     /// What the leader has asked for.
     pub reserve_length: u64,
     pub table_bytes: u64,
+    /// `None` from release 0.3.0.
+    pub table_count: Option<u64>,
     /// Empty in a reply whose request named `segments_digest`.
     pub segments: Arc<ReportedSegments>,
     pub segments_digest: u64,
@@ -70,23 +74,31 @@ impl ReportedSegments {
 impl SpaceReport {
     /// Whether this copy would admit values as the leader of a store with `manifest`.
     pub fn meets_demand(&self, manifest: &Manifest, demand: SpaceDemand) -> bool {
-        let space = self.estimate_space(manifest, demand.index_bytes, false);
-        space.eventual_bytes.min(self.index_available_bytes) >= demand.byte_count
+        let space = self.estimate_space(manifest, demand.index_size, false);
+        // Release 0.3.0 reports no `table_count`, and its index may have a volume of its own.
+        space.eventual_bytes >= demand.byte_count
+            && (self.table_count.is_some() || self.index_available_bytes >= demand.byte_count)
             && space.eventual_inode_count >= demand.inode_count
     }
 
-    /// `manifest` and `index_bytes` are the leader's.
+    /// `manifest` and `index_size` are the leader's.
     pub fn estimate_space(
         &self,
         manifest: &Manifest,
-        index_bytes: u64,
+        index_size: IndexSize,
         has_file_set_failed: bool,
     ) -> ReplicaSpace {
         // A follower deletes its old tables first if the new ones do not fit beside them.
-        let mut missing_bytes = index_bytes.saturating_sub(self.table_bytes);
+        let missing_table_bytes = index_size.byte_count.saturating_sub(self.table_bytes);
+        let (mut missing_bytes, index_volume_bytes) = match self.has_index_volume {
+            true => (0, self.index_available_bytes.saturating_sub(missing_table_bytes)),
+            false => (missing_table_bytes, u64::MAX),
+        };
+        let missing_table_count =
+            self.table_count.map_or(0, |count| index_size.table_count.saturating_sub(count));
         let Comparison { missing_segments, extra_segments, .. } =
             &*self.segments.compare_with(&manifest.segments);
-        let missing_count = missing_segments.len() as u64;
+        let missing_count = missing_segments.len() as u64 + missing_table_count;
         missing_bytes += missing_segments.iter().map(|(_, length)| u64::from(*length)).sum::<u64>();
         let (mut head_length, mut later_head_count) = (0, 0);
         let next_head = SegmentId::from_head_number(manifest.next_head_number);
@@ -115,8 +127,13 @@ impl SpaceReport {
         let lacks_output = missing_segments.iter().any(|(segment, _)| !segment.is_head());
         let transient_count = unlisted_count + u64::from(lacks_output) * SPARE_SEGMENT_COUNT;
         ReplicaSpace {
-            usable_bytes: self.available_bytes.saturating_sub(missing_bytes + transient_count * head_length),
-            eventual_bytes: (self.available_bytes + removed_bytes).saturating_sub(missing_bytes),
+            usable_bytes: self
+                .available_bytes
+                .saturating_sub(missing_bytes + transient_count * head_length)
+                .min(index_volume_bytes),
+            eventual_bytes: (self.available_bytes + removed_bytes)
+                .saturating_sub(missing_bytes)
+                .min(index_volume_bytes),
             usable_inode_count: self.available_inode_count.saturating_sub(missing_count + transient_count),
             eventual_inode_count: self
                 .available_inode_count
@@ -144,12 +161,14 @@ mod tests {
             available_inode_count: 50,
             reserve_length: 0,
             table_bytes: 0,
+            table_count: Some(0),
+            has_index_volume: false,
             segments: ReportedSegments::new(manifest.segments.clone()),
             segments_digest: 1,
             open_head_number: 1,
         };
         let estimate_space = |manifest: &Manifest| {
-            let space = report.estimate_space(manifest, 0, false);
+            let space = report.estimate_space(manifest, IndexSize::default(), false);
             (space.eventual_bytes, space.eventual_inode_count)
         };
         assert_eq!(estimate_space(&manifest), (10_000, 50));
@@ -159,5 +178,13 @@ mod tests {
         assert_eq!(estimate_space(&manifest), (10_070, 50));
         manifest.segments.insert(head(1), 105);
         assert_eq!(estimate_space(&manifest), (10_065, 50));
+
+        let index_size = IndexSize { byte_count: 1_000, table_count: 7 };
+        let space = report.estimate_space(&manifest, index_size, false);
+        assert_eq!((space.eventual_bytes, space.eventual_inode_count), (9_065, 43));
+        for (index_available_bytes, expected_bytes) in [(1_500, 500), (20_000, 10_065)] {
+            let report = SpaceReport { has_index_volume: true, index_available_bytes, ..report.clone() };
+            assert_eq!(report.estimate_space(&manifest, index_size, false).eventual_bytes, expected_bytes);
+        }
     }
 }

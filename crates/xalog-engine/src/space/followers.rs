@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use xalog_log::ReplicaSpace;
+use xalog_log::{IndexSize, ReplicaSpace};
 use xalog_proto::ErrorCode;
 
 use super::{DiskSpace, MIN_LARGE_RECORD_SIZE, WriteKind, inode_reserve::RESERVED_INODE_COUNT};
@@ -24,7 +24,7 @@ pub struct SpaceDemand {
     pub byte_count: u64,
     pub inode_count: u64,
     /// The node's tables, which that copy must receive first.
-    pub index_bytes: u64,
+    pub index_size: IndexSize,
 }
 
 impl DiskSpace {
@@ -41,13 +41,13 @@ impl DiskSpace {
     }
 
     /// What another copy needs to admit values as the leader. Uses no disk.
-    pub fn get_leader_demand(&self, index_bytes: u64) -> SpaceDemand {
+    pub fn get_leader_demand(&self, index_size: IndexSize) -> SpaceDemand {
         let byte_count = self.reserve.get_length() + self.required_bytes.load(Relaxed);
-        SpaceDemand { byte_count, inode_count: 2 * RESERVED_INODE_COUNT, index_bytes }
+        SpaceDemand { byte_count, inode_count: 2 * RESERVED_INODE_COUNT, index_size }
     }
 
     /// `None` unless this volume is full. Uses no disk.
-    pub fn get_successor_demand(&self, index_bytes: u64) -> Option<SpaceDemand> {
+    pub fn get_successor_demand(&self, index_size: IndexSize) -> Option<SpaceDemand> {
         let required_bytes = self.required_bytes.load(Relaxed);
         // A quota leaves bytes that are reported as free, and may do so on the other volumes too.
         let unusable_bytes =
@@ -57,7 +57,7 @@ impl DiskSpace {
         self.is_full().then(|| SpaceDemand {
             byte_count: self.reserve.get_length() + required_bytes.max(unusable_bytes) + margin_bytes,
             inode_count: 2 * RESERVED_INODE_COUNT,
-            index_bytes,
+            index_size,
         })
     }
 }

@@ -79,6 +79,7 @@ impl Machine {
             if let Some(peer) = self.peers.find_responsive_at(&planned.members[index].address)
                 && !planned.is_voter(planned.members[index].id)
                 && !planned.contains_id(peer.stored.id)
+                && peer.may_join(&self.stored)
                 && self.find_join_objection(&planned.members[index].address, peer).is_none()
             {
                 let member = &mut planned.members[index];

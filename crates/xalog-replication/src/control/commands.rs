@@ -1,6 +1,9 @@
 //! The operator's commands. A change only records the intention, and may be repeated.
 
-use super::{Heartbeat, MAX_VOTER_COUNT, Machine, Member, MemberKind, Membership, Phase};
+use super::{
+    Heartbeat, MAX_VOTER_COUNT, Machine, Member, MemberKind, Membership, Phase,
+    first_membership::PEER_OBJECTION,
+};
 use crate::tuning::MAX_MEMBER_COUNT;
 
 /// Each `directory` is the reply of the new member to a heartbeat.
@@ -102,6 +105,10 @@ impl Machine {
             && let Some(reason) = self.find_join_objection(&address, directory)
         {
             reject!(Refused, "{address} cannot join: {reason}");
+        }
+        // Its first call to a peer may be in progress.
+        if !directory.may_join(&self.stored) {
+            reject!(Unavailable, "{address} cannot join: {PEER_OBJECTION}");
         }
         if self.stored.is_sole_voter() && self.config.own_address.is_empty() {
             reject!(Refused, "{address} could not connect to this node; restart the node with --advertise");

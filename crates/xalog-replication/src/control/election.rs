@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use xalog_log::{Incarnation, get_epoch_counter};
 
 use super::{
-    Action, Heartbeat, LogReport, MAX_VOTER_COUNT, Machine, MemberRole, Phase, RecordId, StoredState, Tip,
-    membership::Vote,
+    Ability, Action, Heartbeat, LogReport, MAX_VOTER_COUNT, Machine, MemberRole, Phase, RecordId,
+    StoredState, Tip, membership::Vote,
 };
 use crate::tuning::{
     CANDIDATE_DELAY_TICKS, ELECTION_TIMEOUT_TICKS, MAX_FAILED_ELECTION_COUNT, MAX_UNOBSERVED_TICKS,
@@ -57,6 +57,7 @@ fn compute_rank(peer: &Heartbeat) -> impl Ord + use<> {
         peer.successor_id == Some(*id),
         peer.is_stop_requested != Some(true),
         peer.tip.is_some(),
+        Ability::new(peer.is_unready, peer.full_ids.contains(id)),
         !peer.health.is_slow,
         peer.leader_priority,
         // Its tip may still grow.

@@ -131,6 +131,10 @@ impl Machine {
         if membership.required_format > self.config.max_format {
             return None;
         }
+        // `FIRST_MEMBERSHIP`
+        if self.get_peer_directories().is_some_and(|peers| !peers.has_member_of(&peer.stored)) {
+            return None;
+        }
         // `SINGLE_PROCESS`. A mirror of format 3 knows no address until its first vote.
         let is_from_member = own.membership.voters.ids.is_empty()
             || self.peers.is_from_member(peer, &own.membership)
@@ -191,6 +195,7 @@ impl Machine {
         (self.timers.leader_id, self.timers.successor_id) = (Some(peer.stored.id), None);
         (self.timers.leaderless_tick_count, self.timers.abstention_tick_count) = (0, 0);
         self.is_unready = peer.unready_ids.contains(&self.stored.id) || !self.has_caught_up();
+        (self.full_ids, self.lacks_ready_follower) = (peer.full_ids.clone(), false);
         self.lag.record_leader_tip(peer.tip);
         if peer.tip.is_some_and(|tip| tip.epoch == peer.stored.promised_epoch) {
             self.reset_failure_counts();

@@ -46,6 +46,34 @@ impl ReplicationPlan {
     }
 }
 
+/// What a leader's data plane knows of the members' ability to serve.
+#[derive(Clone, Debug, Default)]
+pub struct Readiness {
+    /// The followers that lack the index or the space to lead. Their priority counts as 0.
+    pub unready_ids: Vec<u64>,
+    /// The members that are known to lack the space for new values, which may include the leader.
+    pub full_ids: Vec<u64>,
+}
+
+/// How a voter would serve as the leader, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ability {
+    RefusesValues,
+    /// It would first have to fetch batches, or to rebuild its index.
+    Delayed,
+    Ready,
+}
+
+impl Ability {
+    pub(super) fn new(is_unready: bool, lacks_space: bool) -> Self {
+        match (is_unready, lacks_space) {
+            (_, true) => Self::RefusesValues,
+            (true, false) => Self::Delayed,
+            (false, false) => Self::Ready,
+        }
+    }
+}
+
 /// A voter that would be the first candidate after a transfer to it.
 #[derive(Clone, Debug)]
 pub struct Successor {
@@ -53,12 +81,13 @@ pub struct Successor {
     pub id: u64,
     pub leader_priority: u32,
     pub has_caught_up: bool,
+    pub ability: Ability,
     pub health: HealthReport,
 }
 
 impl Successor {
     pub fn get_preference(&self) -> impl Ord + use<> {
-        (!self.health.is_slow, self.leader_priority)
+        (self.ability, !self.health.is_slow, self.leader_priority)
     }
 }
 
@@ -91,9 +120,11 @@ impl Machine {
         if let Phase::Leader(leadership) = &self.phase { &leadership.unready_ids } else { &[] }
     }
 
-    pub(super) fn set_unready_ids(&mut self, unready_ids: Vec<u64>) {
+    pub(super) fn set_readiness(&mut self, Readiness { unready_ids, full_ids }: Readiness) {
         if let Phase::Leader(leadership) = &mut self.phase {
-            (leadership.unready_ids, self.is_unready) = (unready_ids, false);
+            let mut voter_ids = self.stored.membership.voters.ids.iter();
+            self.lacks_ready_follower = voter_ids.all(|id| *id == self.stored.id || unready_ids.contains(id));
+            (leadership.unready_ids, self.full_ids, self.is_unready) = (unready_ids, full_ids, false);
         }
     }
 
@@ -280,15 +311,13 @@ impl Machine {
                 && peer.is_admitted
                 && self.has_own_view(peer);
             let Heartbeat { leader_priority, has_caught_up, health, .. } = *peer;
+            let is_unready = self.get_unready_ids().contains(&member.id);
             is_ready.then(|| Successor {
                 address: member.address.clone(),
                 id: member.id,
-                leader_priority: if self.get_unready_ids().contains(&member.id) {
-                    0
-                } else {
-                    leader_priority
-                },
+                leader_priority: if is_unready { 0 } else { leader_priority },
                 has_caught_up,
+                ability: Ability::new(is_unready, self.full_ids.contains(&member.id)),
                 health,
             })
         };

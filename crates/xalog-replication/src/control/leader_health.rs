@@ -6,7 +6,7 @@ use super::{Action, Delay, EngineReport, Machine, MemberKind, Phase, Successor};
 use crate::tuning::{
     CHECKPOINT_TIMEOUT_TICKS, FULL_LEADER_TICKS, LEAVING_LEADER_TICKS, OUTRANKED_LEADER_TICKS,
     PREPARATION_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, SYNC_TIMEOUT_TICKS,
-    SYNCS_PER_ALLOCATION_STEP, TICK_INTERVAL, TRANSFER_BACKOFF_RESET_FACTOR,
+    SYNCS_PER_ALLOCATION_STEP, TICK_INTERVAL, TRANSFER_BACKOFF_RESET_FACTOR, extend_timeout,
 };
 
 /// What a leader's log does on the local disk, while its followers wait.
@@ -97,7 +97,7 @@ impl LeaderTimeouts {
 
     /// Returns whether a transfer is due. `base_timeout` is `None` while there is no reason for one.
     fn advance_transfer_timer(&mut self, base_timeout: Option<u32>) -> bool {
-        let Some(timeout) = base_timeout.map(|timeout| double_timeout(timeout, self.transfer_count)) else {
+        let Some(timeout) = base_timeout.map(|timeout| extend_timeout(timeout, self.transfer_count)) else {
             (self.transfer_tick_count, self.backoff_tick_count) =
                 (0, self.backoff_tick_count.saturating_sub(1));
             if self.backoff_tick_count == 0 {
@@ -218,5 +218,21 @@ impl Machine {
             (OUTRANKED_LEADER_TICKS, Some(successor.address), TransferCause::Outranked)
         };
         Some((tick_count, Action::TransferLeadership { address, cause }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_timeout_of_a_transfer_has_a_limit() {
+        let mut timeouts = LeaderTimeouts::default();
+        for _ in 0..10 {
+            assert!(
+                (0..32 * FULL_LEADER_TICKS).any(|_| timeouts.advance_transfer_timer(Some(FULL_LEADER_TICKS)))
+            );
+            timeouts.record_transfer();
+        }
     }
 }

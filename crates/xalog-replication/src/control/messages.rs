@@ -4,7 +4,7 @@ use prost::{Enumeration, Message};
 use xalog_log::{LogTip, StoreId};
 
 use super::{
-    HealthReport,
+    HealthReport, PeerDirectories,
     membership::{Membership, Version, Vote},
 };
 
@@ -206,15 +206,25 @@ pub struct Heartbeat {
     /// The sender is a follower, and one write has blocked its log for seconds. `None` from release 0.3.0.
     #[prost(bool, optional, tag = 63)]
     pub is_log_stalled: Option<bool>,
-    /// From a leader. See [`super::Event::FollowersObserved`].
+    /// From a leader. See [`super::Readiness::unready_ids`].
     #[prost(fixed64, repeated, tag = 64)]
     pub unready_ids: Vec<u64>,
     /// See [`super::Event::DiskProbeRequested`].
     #[prost(bool, tag = 65)]
     pub requests_disk_probe: bool,
-    /// The sender has synced a batch or its state within the last seconds. `None` from release 0.3.0.
+    /// The sender has synced a batch or its state within the last seconds, and has probed its index volume. `None` from
+    /// release 0.3.0.
     #[prost(bool, optional, tag = 66)]
     pub has_recent_write: Option<bool>,
+    /// [`super::Readiness::full_ids`], as the sender last knew them.
+    #[prost(fixed64, repeated, tag = 70)]
+    pub full_ids: Vec<u64>,
+    /// At its leader's last call, the sender lagged or was in `unready_ids`. Of a leader, all other voters are.
+    #[prost(bool, tag = 71)]
+    pub is_unready: bool,
+    /// `FIRST_MEMBERSHIP`: set while the sender has no store.
+    #[prost(message, optional, tag = 72)]
+    pub peer_directories: Option<PeerDirectories>,
 }
 
 impl Heartbeat {

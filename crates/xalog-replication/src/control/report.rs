@@ -5,7 +5,7 @@ use xalog_log::StoreId;
 
 use super::{
     DamageReport, HealthReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership,
-    StepDownReport, Version,
+    StepDownReport, Version, first_membership::PEER_OBJECTION,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -254,7 +254,10 @@ impl Machine {
                     "it has a new directory, but the group needs the old one; see `xalog help remove-member`"
                         .into(),
                 )),
-                Some(directory) => self.find_join_objection(&member.address, directory).filter(|_| self.is_leader()),
+                Some(directory) => self
+                    .find_join_objection(&member.address, directory)
+                    .or_else(|| (!directory.may_join(&self.stored)).then(|| PEER_OBJECTION.into()))
+                    .filter(|_| self.is_leader()),
             };
         };
         let is_witness =
@@ -358,12 +361,32 @@ impl Machine {
 
     /// Returns why the store might stop serving if this member stopped now, by the latest heartbeats.
     pub fn find_stop_objection(&self) -> Option<String> {
-        self.find_stop_objection_since(0)
+        self.find_stop_objection_among(0, |_| true)
     }
 
     /// The same, by the members that have answered a heartbeat of the step with `serial_number` or a later one.
+    /// It also objects if the store would refuse values.
     pub fn find_stop_objection_since(&self, serial_number: u64) -> Option<String> {
-        self.find_stop_objection_among(serial_number, |_| true)
+        self.find_stop_objection_among(serial_number, |_| true).or_else(|| self.find_space_objection())
+    }
+
+    /// A store that refuses values already loses nothing, and its members may have to restart on larger volumes.
+    fn find_space_objection(&self) -> Option<String> {
+        let membership = &self.stored.membership;
+        let has_space = |id| {
+            !self.full_ids.contains(&id)
+                && (id == self.stored.id
+                    || self.find_responsive_peer(id).is_some_and(|peer| peer.has_caught_up))
+        };
+        let is_needed = membership.is_write_quorum(has_space)
+            && !membership.is_write_quorum(|id| id != self.stored.id && has_space(id));
+        let full_voters = self
+            .list_other_members()
+            .filter(|member| membership.is_voter(member.id) && self.full_ids.contains(&member.id));
+        let addresses = Vec::from_iter(full_voters.map(|member| member.address.as_str())).join(" and ");
+        is_needed.then(|| {
+            format!("too few of the other voters have space for new values; free some on {addresses}")
+        })
     }
 
     /// The same after [`super::Event::DiskProbeRequested`], by those of them whose disks have recently completed a write.

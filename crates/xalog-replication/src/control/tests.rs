@@ -1,6 +1,7 @@
 mod cluster;
 mod copies;
 mod degradation;
+mod first_membership;
 mod forced_removal;
 mod leader_choice;
 mod random_faults;
@@ -564,6 +565,42 @@ fn a_member_is_safe_to_stop_only_by_later_answers_of_voters_that_reach_each_othe
         cluster.run_ticks(2);
         assert_eq!(cluster.get_machine(1).find_stop_objection(), None);
         assert_eq!(cluster.get_machine(1).find_stop_objection_since(serial_number).is_none(), is_running);
+    }
+}
+
+#[test]
+fn a_member_is_not_safe_to_stop_if_new_values_need_its_space() {
+    let cases: [(&[usize], &[usize]); 4] =
+        [(&[0], &[1, 2]), (&[2], &[0, 1]), (&[1, 2], &[]), (&[0, 1, 2], &[])];
+    for (full_indexes, unsafe_indexes) in cases {
+        let mut cluster = Cluster::new(1, 3, 3);
+        full_indexes.iter().for_each(|index| cluster.nodes[*index].is_full = true);
+        cluster.run_ticks(3);
+        for index in 0..3 {
+            let expected_objection = unsafe_indexes.contains(&index).then(|| {
+                format!(
+                    "too few of the other voters have space for new values; free some on {}",
+                    full_indexes[0]
+                )
+            });
+            assert_eq!(cluster.get_machine(index).find_stop_objection_since(0), expected_objection);
+        }
+    }
+}
+
+#[test]
+fn a_member_of_a_busy_group_is_safe_to_stop_only_if_the_index_volumes_of_the_others_answer() {
+    for stalled_index in [None, Some(0), Some(2)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        stalled_index
+            .into_iter()
+            .for_each(|index: usize| cluster.nodes[index].is_index_volume_stalled = true);
+        cluster.run_ticks(2 * STALLED_FOLLOWER_TICKS);
+        cluster.step_machine(1, Event::DiskProbeRequested).unwrap();
+        let serial_number = cluster.get_machine(1).get_serial_number();
+        cluster.run_ticks(3);
+        let objection = cluster.get_machine(1).find_stop_objection_after_probe(serial_number);
+        assert_eq!(objection.is_some(), stalled_index.is_some(), "{stalled_index:?}: {objection:?}");
     }
 }
 

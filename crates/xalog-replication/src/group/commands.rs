@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xalog_log::SegmentId;
 
 use super::{Directory, GroupMember};
@@ -228,9 +228,16 @@ impl GroupMember {
         address: Option<&str>,
     ) -> Result<Successor> {
         let tip = replicator.get_sent_tip();
+        let start_time = Instant::now();
         let find_successor = async {
             loop {
                 let mut successors = self.machine.lock().list_successors();
+                // The ablest voter may not be the first to confirm `tip`, but it may also have stalled.
+                if address.is_none() && start_time.elapsed() < LEADERSHIP_TRANSFER_TIMEOUT / 2 {
+                    let current_successors = successors.iter().filter(|successor| successor.has_caught_up);
+                    let best_ability = current_successors.map(|successor| successor.ability).max();
+                    successors.retain(|successor| Some(successor.ability) >= best_ability);
+                }
                 let get_tip = |successor: &Successor| {
                     replicator.state.lock().followers.get(&successor.address)?.confirmed_tip
                 };

@@ -403,7 +403,7 @@ impl GroupMember {
                 engine: describe_engine(store, &statistics),
             });
             if let Some(replicator) = store.get_replicator() {
-                self.report_event(Event::FollowersObserved { unready_ids: replicator.list_unready_ids() });
+                self.report_event(Event::FollowersObserved(replicator.assess_readiness()));
             }
             sleep(TICK_INTERVAL).await;
         }

@@ -100,6 +100,8 @@ impl Replica {
             segments_digest,
             open_head_number: tip.next_batch.segment.get_number(),
             // The next file set creates a lost `index/` again, and sends every table.
+            table_count: Some(self.count_tables().unwrap_or(0)),
+            has_index_volume: self.has_index_volume().unwrap_or(false),
             table_bytes: self.staging.measure_directory(index_directory, is_table_file_name).unwrap_or(0),
             available_inode_count: self
                 .count_available_inodes(&self.files.log_directory)?
@@ -107,6 +109,21 @@ impl Replica {
             index_available_bytes: self.measure_free_bytes(index_directory).unwrap_or(0),
             available_bytes: self.measure_available_bytes()?,
         })
+    }
+
+    fn count_tables(&self) -> Result<u64> {
+        let path = &self.files.index_directory;
+        let names =
+            self.files.environment.file_system.list_directory(path).with_path(IoAction::List, path)?;
+        Ok(names.iter().filter(|name| is_table_file_name(name)).count() as u64)
+    }
+
+    fn has_index_volume(&self) -> Result<bool> {
+        let [log_volume_id, index_volume_id] =
+            [&self.files.log_directory, &self.files.index_directory].map(|path| {
+                self.files.environment.file_system.get_volume_id(path).with_path(IoAction::Inspect, path)
+            });
+        Ok(log_volume_id? != index_volume_id?)
     }
 
     pub fn count_available_inodes(&self, path: &Path) -> Result<u64> {
@@ -136,11 +153,7 @@ impl Replica {
                 .sum()
         };
         let (log_bytes, index_bytes) = (sum_lengths(false), sum_lengths(true) + checkpoint_bytes);
-        let [log_volume_id, index_volume_id] =
-            [&self.files.log_directory, &self.files.index_directory].map(|path| {
-                self.files.environment.file_system.get_volume_id(path).with_path(IoAction::Inspect, path)
-            });
-        if log_volume_id? == index_volume_id? {
+        if !self.has_index_volume()? {
             // Bytes come first, because the files that are deleted for them free inodes too.
             self.ensure_log_space(file_set, log_bytes + index_bytes, true)?;
             return self.ensure_free_inodes(&self.files.log_directory, new_files.len());

@@ -79,6 +79,9 @@ pub struct Node {
     pub has_failing_sessions: bool,
     /// It lacks the index or the space to lead.
     pub is_unready: bool,
+    /// Its leader knows that it lacks the space for new values.
+    pub is_full: bool,
+    pub is_index_volume_stalled: bool,
     /// While it follows, a write blocks its log.
     pub is_log_blocked: bool,
     /// While it is set, the log has stalled in that phase.
@@ -466,6 +469,10 @@ impl Cluster {
                         Event::LogDrained { cause, successor_id: successor.unwrap().id },
                     )?;
                 }
+                Action::ProbeIndexVolume if self.nodes[index].is_index_volume_stalled => {}
+                Action::ProbeIndexVolume => {
+                    self.schedule_locally(index, Task::Step(Event::IndexVolumeProbed))
+                }
                 Action::RejectCommand(error) => result = Err(error),
             }
         }
@@ -489,9 +496,14 @@ impl Cluster {
             Task::Tick => {
                 self.schedule_task(TICK_MS, index, Some(process_id), Task::Tick);
                 self.observe_directory(index);
-                let unready_nodes = self.nodes.iter().filter(|node| node.is_unready);
-                let unready_ids = unready_nodes.map(|node| node.disk.stored.id).collect();
-                self.step_machine(index, Event::FollowersObserved { unready_ids }).unwrap();
+                let list_ids = |is_listed: fn(&&Node) -> bool| {
+                    self.nodes.iter().filter(is_listed).map(|node| node.disk.stored.id).collect()
+                };
+                let readiness = Readiness {
+                    unready_ids: list_ids(|node| node.is_unready || node.is_full),
+                    full_ids: list_ids(|node| node.is_full),
+                };
+                self.step_machine(index, Event::FollowersObserved(readiness)).unwrap();
                 self.replicate_log(index);
                 self.observe_health(index);
                 Event::Tick

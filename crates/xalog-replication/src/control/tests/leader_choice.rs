@@ -57,3 +57,41 @@ fn a_leader_stays_while_its_followers_catch_up_or_their_disks_stall() {
         assert_eq!(cluster.get_machine(0).last_step_down, None);
     }
 }
+
+#[test]
+fn a_voter_without_an_index_or_space_does_not_win_an_election() {
+    for (index, is_full) in (1..5).flat_map(|index| [(index, false), (index, true)]) {
+        let mut cluster = Cluster::new(1, 5, 5);
+        (cluster.nodes[index].is_full, cluster.nodes[index].is_unready) = (is_full, true);
+        cluster.is_idle = true;
+        cluster.run_ticks(FAILOVER_TICKS);
+        let successors = cluster.get_machine(0).list_successors();
+        let successor = successors.into_iter().max_by_key(Successor::get_preference).unwrap();
+        assert_ne!(successor.address, index.to_string());
+        cluster.kill_process(0);
+        cluster.wait_until(FAILOVER_TICKS, |cluster| cluster.find_leader().is_some());
+        assert_ne!(cluster.find_leader(), Some(index));
+    }
+}
+
+#[test]
+fn a_full_voter_ranks_below_one_without_an_index() {
+    for (full_index, other_index) in [(1, 2), (2, 1)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        (cluster.nodes[full_index].is_full, cluster.nodes[other_index].is_unready) = (true, true);
+        cluster.run_ticks(FAILOVER_TICKS);
+        cluster.kill_process(0);
+        cluster.wait_until(FAILOVER_TICKS, |cluster| cluster.find_leader().is_some());
+        assert_eq!(cluster.find_leader(), Some(other_index));
+    }
+}
+
+#[test]
+fn a_leader_does_not_outrank_followers_that_are_all_unready() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    for (index, is_unready) in [(1, false), (2, true)] {
+        cluster.nodes[index].is_unready = true;
+        cluster.run_ticks(2);
+        assert_eq!(cluster.get_machine(0).create_heartbeat().is_unready, is_unready);
+    }
+}

@@ -103,6 +103,10 @@ pub struct SpaceMessage {
     open_head_number: u64,
     #[prost(fixed64, tag = 8)]
     segments_digest: u64,
+    #[prost(bool, tag = 9)]
+    has_index_volume: bool,
+    #[prost(uint64, optional, tag = 10)]
+    table_count: Option<u64>,
 }
 
 implement_conversions!(
@@ -113,6 +117,8 @@ implement_conversions!(
     available_inode_count,
     reserve_length,
     table_bytes,
+    table_count,
+    has_index_volume,
     segments,
     segments_digest,
     open_head_number

@@ -76,6 +76,8 @@ fn every_response_and_error_keeps_its_fields() {
         available_inode_count: u64::MAX,
         reserve_length: 3,
         table_bytes: 4,
+        table_count: Some(9),
+        has_index_volume: true,
         segments: ReportedSegments::new([(SegmentId(0), 0), (SegmentId(5), 6)].into_iter().collect()),
         segments_digest: 8,
         open_head_number: 7,

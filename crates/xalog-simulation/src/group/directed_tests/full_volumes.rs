@@ -61,7 +61,8 @@ fn leader_admits_values_once_its_full_follower_is_removed() {
         fixture.processes[LEADER_INDEX]
             .send_command(ControlRequest::RemoveMember(format_address(RETAINED_INDEX)));
         let log = fixture.leader_engine.get_log();
-        while log.get_replicator().unwrap().estimate_space(&log.get_manifest(), 0).is_some() {
+        while log.get_replicator().unwrap().estimate_space(&log.get_manifest(), Default::default()).is_some()
+        {
             sleep(Duration::from_millis(1)).await;
         }
         assert_value_admitted(&fixture.leader_engine, 1000).await;

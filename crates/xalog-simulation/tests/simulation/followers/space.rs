@@ -16,7 +16,7 @@ use xalog_replication::control::{MemberPhase, MemberRole};
 use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
 use super::fixture::{
-    CAPACITY, DEADLOCK_TIMEOUT, Setup, VOTE_RESERVE_BYTES, count_rows, start_idle_store,
+    CAPACITY, DEADLOCK_TIMEOUT, LEADER_ADDRESS, Setup, VOTE_RESERVE_BYTES, count_rows, start_idle_store,
     start_with_outdated_follower,
 };
 
@@ -287,6 +287,126 @@ fn values_are_refused_before_the_smaller_volume_of_the_only_follower_is_full() {
 }
 
 #[test]
+fn values_are_refused_while_the_index_volume_of_the_only_follower_is_full() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(1).await;
+        let (disk, index_directory) = (&setup.follower_disks[0], Path::new(DATA_DIRECTORY).join("index"));
+        setup.stop_follower(0);
+        disk.add_volume(&index_directory, VOTE_RESERVE_BYTES + (64 << 10));
+        setup.start_follower(0);
+        sleep(Duration::from_secs(60)).await;
+        assert!(!try_commit(setup.get_engine(), "put".into(), build_put(b"row", b"value")).await);
+    });
+}
+
+/// The reserves exceed their initial size, so a full follower has no surplus in its reserve.
+async fn start_with_large_reserves(follower_count: usize) -> Setup {
+    let setup = Setup::start(follower_count, 100 * CAPACITY).await;
+    assert!(try_commit(setup.get_engine(), "large".into(), build_put(b"large", &vec![1; 1 << 20])).await);
+    sleep(Duration::from_secs(5)).await;
+    setup
+}
+
+fn find_leading_follower(setup: &Setup) -> Option<usize> {
+    (0..setup.follower_disks.len()).find(|index| setup.get_follower_report(*index).role == MemberRole::Leader)
+}
+
+#[test]
+fn a_full_leader_of_five_transfers_its_leadership_beside_one_full_or_lagging_follower() {
+    for (index, is_full) in (0..4).flat_map(|index| [(index, false), (index, true)]) {
+        build_runtime().block_on(async {
+            let setup = start_with_large_reserves(4).await;
+            if is_full {
+                setup.follower_disks[index].take_free_space();
+            } else {
+                setup.network.lock().stalled_write_index = Some(index);
+                setup.get_engine().write_checkpoint().await.unwrap();
+            }
+            sleep(Duration::from_secs(30)).await;
+            setup.leader_disk.take_free_space();
+            sleep(Duration::from_secs(7)).await;
+            let successor_index = find_leading_follower(&setup).expect("the full leader has stayed");
+            assert!(!is_full || successor_index != index);
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_stops_does_not_choose_a_full_follower() {
+    for full_index in 0..4 {
+        build_runtime().block_on(async {
+            let setup = start_with_large_reserves(4).await;
+            setup.follower_disks[full_index].take_free_space();
+            sleep(Duration::from_secs(5)).await;
+            let leader = setup.get_member(LEADER_ADDRESS);
+            assert_eq!(leader.fetch_stop_objection(true).await, None);
+            leader.prepare_shutdown().await;
+            assert_ne!(find_leading_follower(&setup).unwrap(), full_index);
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_stops_does_not_choose_a_follower_whose_index_has_not_arrived() {
+    for (index, other_index) in [(0, 1), (1, 0)] {
+        build_runtime().block_on(async {
+            let setup = start_idle_store(2).await;
+            setup.get_engine().write_checkpoint().await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            setup.stop_follower(index);
+            let disk = &setup.follower_disks[index];
+            disk.list_files(Path::new(DATA_DIRECTORY).join("index"))
+                .iter()
+                .for_each(|path| disk.delete_file(path));
+            setup.network.lock().stalled_write_index = Some(index);
+            setup.start_follower(index);
+            sleep(Duration::from_secs(2)).await;
+            assert_eq!(setup.list_followers()[index].phase(), MemberPhase::Counting);
+            setup.get_member(LEADER_ADDRESS).prepare_shutdown().await;
+            assert_eq!(find_leading_follower(&setup), Some(other_index));
+        });
+    }
+}
+
+/// The cleaner follows the other follower, so the slow one lacks more output than fits beside its copy. An open bug: see
+/// `journal/bugs/failure-beside-slow-follower-refuses-writes.md`.
+#[test]
+#[should_panic(expected = "overwrites are refused")]
+fn rows_can_be_overwritten_after_a_follower_fails_beside_one_that_lacks_the_output_of_the_cleaner() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(2, 4 * CAPACITY).await;
+        let row_count = 4 * count_rows(62);
+        setup.write_rows(0..row_count, Some(1)).await;
+        setup.write_rows((0..row_count).step_by(7), None).await;
+        sleep(Duration::from_secs(60)).await;
+        setup.network.lock().undelayed_index = Some(1);
+        setup.network.lock().file_delay = Duration::from_secs(8);
+        setup.clean_log().await;
+        setup.stop_follower(1);
+        setup.network.lock().file_delay = Duration::ZERO;
+        sleep(Duration::from_secs(60)).await;
+        for key in (1..row_count).step_by(2) {
+            let put = build_put(&key.to_be_bytes(), &[2; 7000]);
+            let is_committed = try_commit(setup.get_engine(), format!("overwrite{key}"), put).await;
+            assert!(is_committed, "overwrites are refused from row {key} on: {:?}", setup.list_followers());
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+}
+
+#[test]
+fn a_follower_is_not_safe_to_stop_while_the_other_is_full() {
+    build_runtime().block_on(async {
+        let setup = start_with_large_reserves(2).await;
+        setup.follower_disks[0].take_free_space();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(setup.get_member("0").fetch_stop_objection(true).await, None);
+        let objection = setup.get_member("1").fetch_stop_objection(true).await;
+        assert!(objection.as_ref().is_some_and(|reason| reason.ends_with("free some on 0")), "{objection:?}");
+    });
+}
+
+#[test]
 fn values_are_accepted_while_one_of_two_followers_has_room() {
     for large_index in 0..2 {
         build_runtime().block_on(async {
@@ -428,7 +548,9 @@ fn rows_can_be_deleted_after_the_only_follower_is_filled_while_the_cleaner_is_ah
 
 #[test]
 fn rows_can_be_deleted_after_the_only_follower_is_filled_directly_after_writes() {
-    check_deletes_after_fill_during_late_file_set(false, Duration::from_millis(100));
+    for delay_ms in (0..1500).step_by(50) {
+        check_deletes_after_fill_during_late_file_set(false, Duration::from_millis(delay_ms));
+    }
 }
 
 /// Writes rows as fast as the store admits them, until it has refused them for 3 s. Returns their number.

@@ -41,7 +41,7 @@ The node's refusals replace conflicts one for one, and each still costs the clie
 | Conflict | Congestion? | Why |
 |---|---|---|
 | It is between writers, and its key had another of the node's last 16 refusals | No | A hot key conflicts at any load, and its turns already pace it |
-| It is between a reader and a writer of such a key | Yes | We first excluded it too, and [the writers starved](bugs/k44-hot-key-writers-starve.md#a-third-attempt) as before |
+| It is between a reader and a writer of such a key | While readers refuse writers | We first excluded it too, and [the writers starved](bugs/k44-hot-key-writers-starve.md#a-third-attempt) as before. Counting every one [throttled other keys](bugs/hot-key-throttles-other-keys.md) |
 | The holder is older than 200 ms and eight hold times | No | It has stalled |
 | The holder is a range lock | No | Its age is unknown. We first took it as 0, and the existing test of a stalled scan failed |
 | The attempt took over four times the client's 33rd percentile | No; the client decides this | Otherwise one slow store would limit a whole process. That is an argument with a test; we did not measure it alone |

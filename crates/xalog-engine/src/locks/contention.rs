@@ -73,6 +73,8 @@ pub struct ContentionPolicy {
     /// For each key, the last time at which a refused request was told to return, since `start_time`.
     last_turns_us: Box<[AtomicU64]>,
     refusal_count: AtomicU32,
+    /// `refusal_count` at the last refusal of a writer whose key only readers held.
+    last_starvation_number: Mutex<Option<u32>>,
     /// For each key, `refusal_count` at its last refusal.
     last_refusal_numbers: Box<[AtomicU32]>,
     /// No [`ExtendedWait`] starts before this.
@@ -87,6 +89,7 @@ impl Default for ContentionPolicy {
             hold_time_us: INITIAL_HOLD_TIME_US.into(),
             next_extension_time: Instant::now().into(),
             refusal_count: AtomicU32::new(0),
+            last_starvation_number: Mutex::default(),
             last_refusal_numbers: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU32::new(0)).collect(),
             last_turns_us: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU64::new(0)).collect(),
         }
@@ -113,14 +116,26 @@ fn compute_key_index(key: &[u8]) -> usize {
 }
 
 impl ContentionPolicy {
-    /// Records a refusal, and returns `Error.is_congested`. Fewer transactions in flight would not prevent the
-    /// conflicts among the writers of a hot key, which has a large share of the refusals, or those of a stalled
-    /// holder. They would leave gaps between a hot key's readers. Without a `hold_age`, the holder is a range lock,
-    /// which may have stalled.
-    pub fn record_refusal(&self, key: &[u8], is_between_writers: bool, hold_age: Option<Duration>) -> bool {
+    /// Records a refusal, and returns `Error.is_congested`. Fewer transactions in flight would
+    /// not prevent the conflicts of a stalled holder, or those of a hot key, which has a large share of the refusals.
+    /// They would leave gaps between a hot key's readers, which matters only while readers keep writers out. Without
+    /// a `hold_age`, the holder is a range lock, which may have stalled.
+    pub fn record_refusal(
+        &self,
+        key: &[u8],
+        mode: LockMode,
+        is_held_for_writing: bool,
+        hold_age: Option<Duration>,
+    ) -> bool {
         let number = self.refusal_count.fetch_add(1, Ordering::Relaxed);
-        let last_number = self.last_refusal_numbers[compute_key_index(key)].swap(number, Ordering::Relaxed);
-        (!is_between_writers || number.wrapping_sub(last_number) > HOT_KEY_REFUSAL_INTERVAL)
+        let is_recent = |last_number: u32| number.wrapping_sub(last_number) <= HOT_KEY_REFUSAL_INTERVAL;
+        let is_hot =
+            is_recent(self.last_refusal_numbers[compute_key_index(key)].swap(number, Ordering::Relaxed));
+        let is_between_writers = mode.is_write() && is_held_for_writing;
+        if mode.is_write() && !is_held_for_writing {
+            *self.last_starvation_number.lock() = Some(number);
+        }
+        (!is_hot || (!is_between_writers && self.last_starvation_number.lock().is_some_and(is_recent)))
             && hold_age
                 .is_some_and(|age| age < STALLED_HOLD_TIME.max(OLDER_WAIT_HOLD_COUNT * self.get_hold_time()))
     }

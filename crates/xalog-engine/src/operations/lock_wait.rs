@@ -211,8 +211,8 @@ impl<'a> OperationExecutor<'a> {
             node.contention.schedule_retry(key, mode, &self.wait_parameters, hold_age.unwrap_or_default());
         let mut refusal = blocker.into_refusal("is locked by", &detail);
         refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
-        let is_between_writers = mode.is_write() && node.locks.is_held_for_writing(key);
-        refusal.error.is_congested = node.contention.record_refusal(key, is_between_writers, hold_age);
+        let is_held_for_writing = node.locks.is_held_for_writing(key);
+        refusal.error.is_congested = node.contention.record_refusal(key, mode, is_held_for_writing, hold_age);
         if refusal.error.is_congested {
             node.counters.add_congestion_conflict();
         }

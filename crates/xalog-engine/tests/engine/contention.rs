@@ -248,15 +248,35 @@ async fn writers_behind_a_stalled_reader_stop_later_readers_for_a_bounded_share_
     assert!((160..195).contains(&read_count), "read_count is {read_count}");
 }
 
+/// A limit in a reader's client would not shorten the writer's locks, and would delay that client's other keys.
 #[tokio::test(start_paused = true)]
-async fn conflict_between_a_reader_and_a_writer_of_a_hot_key_is_congestion() {
-    for (held, requested) in [(get("hot"), put("hot", "new")), (put("hot", "new"), get("hot"))] {
+async fn conflict_on_a_hot_key_is_congestion_if_a_reader_refuses_a_writer_and_not_the_reverse() {
+    for (held, requested, is_congested) in
+        [(put("hot", "new"), get("hot"), false), (get("hot"), put("hot", "new"), true)]
+    {
         let node = TestNode::create(get_small_options());
         node.start_waiting("holder", vec![held, put("row", "")], Prepare, 0).await.unwrap();
         for name in ["first", "second"] {
-            assert!(
-                node.start_waiting(name, vec![requested.clone()], Prepare, 0).await.unwrap_err().is_congested
-            );
+            let error = node.start_waiting(name, vec![requested.clone()], Prepare, 0).await.unwrap_err();
+            assert_eq!((error.code(), error.is_congested), (LockConflict, is_congested));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_a_hot_keys_reader_is_congestion_only_while_readers_keep_writers_out() {
+    let node = create_holder().await;
+    node.start_waiting("reader", vec![get("tariff"), put("row", "")], Prepare, 0).await.unwrap();
+    for round in 0..2 {
+        node.start_waiting(&format!("writer {round}"), vec![put("tariff", "")], Prepare, 0)
+            .await
+            .unwrap_err();
+        for index in 0..20 {
+            let error = node
+                .start_waiting(&format!("{round}/{index}"), vec![get("hot")], Prepare, 0)
+                .await
+                .unwrap_err();
+            assert_eq!(error.is_congested, index < 16, "refusal {index} of round {round}");
         }
     }
 }

@@ -1,6 +1,9 @@
 //! The memory of the change feed's large pages, and the division of a page into the chunks that the transport gets.
 
-use std::sync::{Arc, Weak};
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use prost::{
@@ -24,11 +27,23 @@ const CHUNK_BYTES: usize = 128 << 10;
 const FRAGMENT_FIELD_NUMBER: u32 = 5;
 /// A consumer that has taken no chunk for this long loses its connection if another one needs its page's memory.
 const PAGE_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// See [`LargePageBudget::stall_timeout`].
+const MAX_PAGE_STALL_TIMEOUT: Duration = Duration::from_secs(160);
 
 pub(crate) struct PageReservation {
     permit: OwnedSemaphorePermit,
     close_signal: Arc<CloseSignal>,
     progress_time: Mutex<Instant>,
+    is_evicted: AtomicBool,
+    stall_timeout: Arc<Mutex<Duration>>,
+}
+
+impl Drop for PageReservation {
+    fn drop(&mut self) {
+        if !*self.is_evicted.get_mut() {
+            *self.stall_timeout.lock() = PAGE_STALL_TIMEOUT;
+        }
+    }
 }
 
 impl PageReservation {
@@ -41,11 +56,18 @@ pub(crate) struct LargePageBudget {
     bytes: Arc<Semaphore>,
     /// Oldest first.
     reservations: Mutex<Vec<Weak<PageReservation>>>,
+    /// Doubles with each eviction until a page ends without one. Otherwise consumers that take longer for a chunk
+    /// would disconnect each other forever.
+    stall_timeout: Arc<Mutex<Duration>>,
 }
 
 impl Default for LargePageBudget {
     fn default() -> Self {
-        Self { bytes: Semaphore::new(LARGE_PAGE_BUDGET_BYTES).into(), reservations: Mutex::default() }
+        Self {
+            bytes: Semaphore::new(LARGE_PAGE_BUDGET_BYTES).into(),
+            reservations: Mutex::default(),
+            stall_timeout: Arc::new(PAGE_STALL_TIMEOUT.into()),
+        }
     }
 }
 
@@ -65,13 +87,22 @@ impl LargePageBudget {
         reservations.retain(|reservation| reservation.strong_count() > 0);
         if let Ok(permit) = self.bytes.clone().try_acquire_many_owned(byte_count as u32) {
             let (close_signal, progress_time) = (close_signal.clone(), Instant::now().into());
-            let reservation = Arc::new(PageReservation { permit, close_signal, progress_time });
+            let reservation = Arc::new(PageReservation {
+                permit,
+                close_signal,
+                progress_time,
+                is_evicted: false.into(),
+                stall_timeout: self.stall_timeout.clone(),
+            });
             reservations.push(Arc::downgrade(&reservation));
             return Ok(Some(reservation));
         }
-        let mut free_bytes = self.bytes.available_permits();
+        let (mut free_bytes, stall_timeout) = (self.bytes.available_permits(), *self.stall_timeout.lock());
         for reservation in reservations.iter().filter_map(Weak::upgrade) {
-            if free_bytes < byte_count && reservation.progress_time.lock().elapsed() >= PAGE_STALL_TIMEOUT {
+            if free_bytes < byte_count && reservation.progress_time.lock().elapsed() >= stall_timeout {
+                if !reservation.is_evicted.swap(true, Relaxed) {
+                    *self.stall_timeout.lock() = MAX_PAGE_STALL_TIMEOUT.min(2 * stall_timeout);
+                }
                 let reason = "its change feed is unread, and the node lacks memory for other consumers";
                 reservation.close_signal.close_connection(reason);
                 free_bytes += reservation.permit.num_permits();
@@ -106,4 +137,27 @@ pub(crate) fn split_page(commits: Bytes, remainder: Vec<u8>, accepts_fragments: 
     }
     chunks.push(remainder.into());
     chunks
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn consumers_that_need_12_s_for_a_chunk_stop_disconnecting_each_other() {
+        let budget = LargePageBudget::default();
+        let reserve_page =
+            || budget.reserve_page(LARGE_PAGE_BUDGET_BYTES, &CloseSignal::new(([127, 0, 0, 1], 1).into()));
+        let is_evicted_after = async |seconds| {
+            let reservation = reserve_page().unwrap().unwrap();
+            sleep(Duration::from_secs(seconds)).await;
+            assert!(reserve_page().is_err());
+            reservation.is_evicted.load(Relaxed)
+        };
+        for (seconds, expects_eviction) in [(12, true), (12, true), (12, false), (5, true)] {
+            assert_eq!(is_evicted_after(seconds).await, expects_eviction);
+        }
+    }
 }

@@ -8,7 +8,12 @@ use std::{convert::Infallible, io, num::NonZeroUsize, pin::pin, sync::Arc, time:
 use axum::http::{HeaderMap, Request};
 use hyper::{body::Incoming, server::conn::http2, service::service_fn};
 use hyper_util::rt::TokioIo;
-use tokio::{net::TcpListener, runtime::Handle, time::timeout};
+use socket2::SockRef;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::Handle,
+    time::timeout,
+};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tonic::{Status, TimeoutExpired, body::Body};
 use tower::Service;
@@ -22,7 +27,7 @@ use crate::{
     listener::BoundedListener,
     request_threads::{start_request_threads, stop_after_tasks},
     tuning::{
-        CONNECTION_WINDOW_SIZE, GRPC_DESCRIPTOR_DIVISOR, KEEPALIVE_TIMEOUT, MAX_FRAME_SIZE,
+        CONNECTION_WINDOW_SIZE, GRPC_DESCRIPTOR_DIVISOR, KEEPALIVE_TIMEOUT, MAX_FRAME_SIZE, MAX_UNSENT_BYTES,
         MAX_UNSTARTED_CANCELLED_CALL_COUNT, PING_INTERVAL, STREAM_WINDOW_SIZE,
     },
 };
@@ -124,6 +129,12 @@ struct Transport {
     connections: TaskTracker,
 }
 
+fn configure_socket(socket: TcpStream) -> io::Result<std::net::TcpStream> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    socket.into_std()
+}
+
 impl Transport {
     async fn run(self: Arc<Self>, listener: TcpListener, commit_tasks: TaskGroup) {
         let serve = async {
@@ -141,7 +152,7 @@ impl Transport {
         let mut listener = BoundedListener::new(listener, GRPC_DESCRIPTOR_DIVISOR);
         loop {
             let (socket, _, permit) = listener.accept_socket().await;
-            let socket = match socket.set_nodelay(true).and_then(|()| socket.into_std()) {
+            let socket = match configure_socket(socket) {
                 Ok(socket) => socket,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -164,5 +175,29 @@ impl Transport {
                 }
             }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+
+    /// The node observes a feed consumer's progress only through its writes.
+    #[tokio::test]
+    async fn a_full_socket_becomes_writable_after_its_client_has_read_a_few_chunks() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        client.set_recv_buffer_size(64 << 10).unwrap();
+        client.connect(&listener.local_addr().unwrap().into()).unwrap();
+        let mut socket = configure_socket(listener.accept().await.unwrap().0).unwrap();
+        let written_bytes: usize = std::iter::from_fn(|| socket.write(&[0; 16 << 10]).ok()).sum();
+        client.read_exact(&mut vec![0; written_bytes.min(512 << 10)]).unwrap();
+        let socket = TcpStream::from_std(socket).unwrap();
+        let result = timeout(Duration::from_secs(60), socket.writable()).await;
+        assert!(result.is_ok(), "the socket has taken {written_bytes} bytes, and takes no more");
     }
 }

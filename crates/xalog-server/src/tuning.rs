@@ -31,6 +31,9 @@ pub const MAX_FRAME_SIZE: u32 = 256 << 10;
 pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60).saturating_sub(PING_INTERVAL);
 /// A live client answers several pings before [`MAX_UNRESPONSIVE_CHECK_COUNT`] is reached.
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// `TCP_NOTSENT_LOWAT`, which does not limit the bytes in flight. A full send buffer of megabytes takes no write until
+/// a third of it is free, so a client that reads slowly would seem to have stalled.
+pub const MAX_UNSENT_BYTES: u32 = 128 << 10;
 pub const PRESENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence is counted in checks, not in time, so that a pause of the node itself counts only once.
 pub const MAX_UNRESPONSIVE_CHECK_COUNT: u32 = 25;

@@ -19,7 +19,7 @@ These options were compared by argument. Only the chosen ones were built.
 | Keep the log from the oldest prepare | 75 GB for one stalled branch |
 | Log the values again at a late commit | A decision would need their space on a full volume |
 | Copy undecided records out of each expiring file | Reads the whole log on every member, and a member that was filled by a transfer never had the file |
-| **Sealed segments with prepare records enter the history too** | Chosen. The cleaner already relocates the record while it is in doubt. Its last copy is removed after the commit, so expiry in the order of removal keeps it long enough |
+| **Sealed segments with prepare records enter the history too** | Chosen. The cleaner already relocates the record while it is in doubt. Its last copy is removed after the commit, so expiry in the order of removal keeps it long enough. The limits on size [follow the log's order](bugs/old-segments-displace-history.md) instead |
 
 The cost is that such a segment counts whole against `--history-size`. A sealed segment of format 3 lacks the manifest's property, so [a start adds it](bugs/upgraded-stalled-commit-ends-feed.md) for the branches in doubt.
 

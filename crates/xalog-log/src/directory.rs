@@ -327,7 +327,7 @@ impl LogDirectory {
     /// Must precede the publication of a position from which a replay will skip earlier batches.
     pub fn persist_incarnations(&self) -> Result<(), LogError> {
         let is_dirty = *self.is_manifest_dirty.lock();
-        if is_dirty { self.update_manifest(|_| ()) } else { Ok(()) }
+        if is_dirty { self.update_manifest(|_| ()) } else { self.persist_late_references() }
     }
 
     /// Makes the manifest prove every record that is synced. The log's own proof lies in the next block, where

@@ -3,9 +3,11 @@
 //! It takes over each head segment that no pin keeps any more, and each sealed one with relocated records. The file
 //! gets a name with the time of its removal, so it survives a restart, and a failover may list the segment again.
 //!
-//! Files expire in the order of their removal. The last copy of a prepare record is removed after its commit, so it
-//! stays for as long as that commit is within the retention, however long the branch was in doubt.
+//! Files expire by age in the order of their removal. The last copy of a prepare record is removed after its commit,
+//! so it stays for as long as that commit is within the retention, however long the branch was in doubt. The limits
+//! on size take files in the order of the log instead; see [`late_references`].
 
+mod late_references;
 mod position;
 mod reader;
 mod record_finder;
@@ -19,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+use late_references::LateReferences;
 pub use position::{HistoryPosition, ParsePositionError};
 pub use reader::{ConfirmedLog, HistoryCursor, HistoryError};
 pub use record_finder::RecordFinder;
@@ -80,6 +83,7 @@ pub(crate) struct History {
     pending_segments: BTreeMap<SegmentId, Option<u64>>,
     /// In the order of their removal.
     files: VecDeque<HistoryFile>,
+    late_references: LateReferences,
     /// Strictly ascending, also after `files` was empty, so that names keep the order and no recycled one repeats.
     last_removal_time_ms: u64,
     /// The first files were found at startup, which does not wait for their lengths.
@@ -114,6 +118,7 @@ impl History {
         Self {
             last_removal_time_ms: removal_times_ms.copied().max().unwrap_or(0),
             pending_segments,
+            late_references: LateReferences::from_manifest(manifest),
             unmeasured_count: entries.len(),
             files: entries.into_iter().map(to_file).collect(),
             ..Self::default()
@@ -121,7 +126,11 @@ impl History {
     }
 
     /// A pending segment has its properties, so that a start knows that the history needs it, and in which order.
-    pub fn update_properties(&self, manifest: &mut Manifest) {
+    pub fn update_properties(&mut self, manifest: &mut Manifest) {
+        self.late_references.merge_with_manifest(manifest, |segment| {
+            self.pending_segments.contains_key(&segment)
+                || self.files.iter().any(|file| file.segment == segment)
+        });
         // The removal times may be those of another member.
         manifest.properties.retain(|name, _| !name.starts_with(REMOVAL_TIME_PROPERTY_PREFIX));
         if self.retention.is_enabled() {
@@ -142,8 +151,9 @@ impl History {
         self.last_removal_time_ms
     }
 
-    fn pop_oldest_file(&mut self) -> Option<HistoryFile> {
-        let file = self.files.pop_front()?;
+    /// `index` is 0 while a file is unmeasured.
+    fn remove_file(&mut self, index: usize) -> Option<HistoryFile> {
+        let file = self.files.remove(index)?;
         self.byte_count -= u64::from(file.length);
         self.unmeasured_count = self.unmeasured_count.saturating_sub(1);
         Some(file)
@@ -208,6 +218,26 @@ impl LogDirectory {
         }
     }
 
+    /// A record in the head segment `head` needs one in `segment`, as a decision needs its vote. Does not block.
+    pub fn record_reference(&self, head: SegmentId, segment: SegmentId) {
+        if late_references::is_late(head, segment) {
+            let mut history = self.history.lock();
+            if history.retention.is_enabled() {
+                history.late_references.add_reference(head, segment);
+            }
+        }
+    }
+
+    /// They only order the history, so a full volume is no error.
+    pub(crate) fn persist_late_references(&self) -> Result<(), LogError> {
+        let manifest = self.get_manifest();
+        if self.history.lock().late_references.is_stored_in(&manifest) {
+            return Ok(());
+        }
+        self.update_manifest(|_| ())
+            .or_else(|error| if error.is_storage_full() { Ok(()) } else { Err(error) })
+    }
+
     pub fn get_history_bytes(&self) -> u64 {
         self.history.lock().byte_count
     }
@@ -222,7 +252,7 @@ impl LogDirectory {
     /// Returns whether there was a file to delete.
     pub fn delete_history(&self) -> Result<bool, LogError> {
         let _guard = self.history_files_lock.lock();
-        let files = Vec::from_iter(std::iter::from_fn(|| self.history.lock().pop_oldest_file()));
+        let files = Vec::from_iter(std::iter::from_fn(|| self.history.lock().remove_file(0)));
         files.iter().try_for_each(|file| self.delete_history_file(file)).map(|()| !files.is_empty())
     }
 
@@ -309,6 +339,7 @@ impl LogDirectory {
         }
         let free_bytes = self.environment.file_system.get_available_bytes(self.get_path());
         let free_bytes = free_bytes.with_path(IoAction::Inspect, self.get_path())?;
+        let next_head_number = self.get_manifest().next_head_number;
         let mut history = self.history.lock();
         let space_limit =
             free_bytes.saturating_add(history.byte_count).saturating_sub(history.min_free_bytes) / 2;
@@ -320,7 +351,13 @@ impl LogDirectory {
             if !must_delete && history.byte_count <= max_bytes {
                 break;
             }
-            history.pop_oldest_file();
+            let segments = history.files.iter().map(|file| file.segment);
+            let index = if is_too_old {
+                0
+            } else {
+                history.late_references.find_least_needed(segments, next_head_number)
+            };
+            let file = history.remove_file(index).expect("index is that of a file");
             drop(history);
             if must_delete || !file.is_recyclable || !self.recycle_history_file(&file) {
                 self.delete_history_file(&file)?;

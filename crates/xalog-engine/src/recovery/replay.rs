@@ -50,13 +50,14 @@ impl TailReplay {
 
     /// See [`ReplayCursor::replay_step`].
     pub fn replay_step(&mut self, directory: &LogDirectory, tip: LogTip) -> Result<(), StoreError> {
-        self.cursor.replay_step(directory, tip, |record| self.recovered.apply_record(&record))
+        self.cursor.replay_step(directory, tip, |record| self.recovered.apply_record(directory, &record))
     }
 
     /// Replays the rest of `log`.
     pub fn finish(self, log: &mut RecoveringLog) -> Result<RecoveredState, StoreError> {
         let Self { mut recovered, cursor } = self;
-        let end = log.finish_replay(cursor, |record| recovered.apply_record(&record))?;
+        let directory = log.get_directory().clone();
+        let end = log.finish_replay(cursor, |record| recovered.apply_record(&directory, &record))?;
         recovered.counters.check_versions(end.position.sequence)?;
         retire_unfinished_outputs(recovered.state.segments.get_mut(), &log.get_directory().get_manifest());
         Ok(RecoveredState { replayed_bytes: end.replayed_bytes, ..recovered })
@@ -64,11 +65,11 @@ impl TailReplay {
 }
 
 impl RecoveredState {
-    fn apply_record(&mut self, record: &Record<'_>) -> Result<(), StoreError> {
-        if let Some(branch) =
-            replay_record(&self.state, &mut self.counters, &mut self.last_vote_sequence, record)?
-            && self.checkpoint_position.is_some_and(|position| branch.sequence <= position.sequence)
-        {
+    fn apply_record(&mut self, directory: &LogDirectory, record: &Record<'_>) -> Result<(), StoreError> {
+        let branch = replay_record(&self.state, &mut self.counters, &mut self.last_vote_sequence, record)?;
+        let Some(branch) = branch else { return Ok(()) };
+        directory.record_reference(record.location.segment, branch.location.segment);
+        if self.checkpoint_position.is_some_and(|position| branch.sequence <= position.sequence) {
             self.decided_votes.push(branch.vote);
         }
         Ok(())

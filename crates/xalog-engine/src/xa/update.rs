@@ -133,6 +133,7 @@ impl RecordWriter<'_> {
                 self.space.record_rollback();
             }
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
+                self.log.record_reference(location.segment, branch.location.segment);
                 self.xid_claims.record_decision(&decision.id);
                 if decision.outcome.is_committed() {
                     branch

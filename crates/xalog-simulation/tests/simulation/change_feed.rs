@@ -6,7 +6,7 @@ use tokio::{sync::Semaphore, time::sleep};
 use xalog_client::operation::{delete, increment, put};
 use xalog_engine::{Engine, EngineOptions, FeedPosition, Inclusion, RecoveryProgress, create_store};
 use xalog_history::StreamError;
-use xalog_log::{HistoryError, HistoryPosition, HistoryRetention, is_history_file_name};
+use xalog_log::{HistoryError, HistoryPosition, HistoryRetention, SegmentId, is_history_file_name};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 use xalog_proto::{
     COORDINATOR_FORMAT_ID, CommitRequest, CommittedBranch, Completion, ExecuteRequest, Operation, Request,
@@ -535,9 +535,32 @@ async fn the_release_of_a_snapshot_keeps_the_history_after_its_position() {
     assert_eq!(store.check_feed(copy).await.len(), 49);
 }
 
-/// See `journal/bugs/old-segments-displace-history.md`.
+/// The vote's only copy is in the oldest segment. A power loss before the checkpoint leaves its commit to the replay.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Expired")]
+async fn the_old_segment_of_a_vote_stays_for_as_long_as_its_commit() {
+    for (writes_checkpoint, loses_power) in [(false, false), (false, true), (true, true)] {
+        let mut store = Store::create(HistoryRetention { max_bytes: 16 * SEGMENT_SIZE, ..UNLIMITED }, 0);
+        store.execute("stalled", vec![put("old-0", "value")], Completion::Prepare).await;
+        for index in 1..180 {
+            let key = format!("old-{index}");
+            store.execute(&key, vec![put(key.as_str(), vec![1; 8_000])], Completion::Commit).await;
+        }
+        let copy = store.load_snapshot().await;
+        store.commit("stalled").await;
+        if writes_checkpoint {
+            store.engine.write_checkpoint().await.unwrap();
+        }
+        if loses_power {
+            store.lose_power();
+        }
+        delete_old_rows(&store).await;
+        store.write_and_clean().await;
+        assert!(!store.engine.get_log().list_segments().contains(&SegmentId::from_head_number(0)));
+        assert_eq!(store.check_feed(copy).await.len(), 26);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn cleaning_old_segments_keeps_the_history_of_later_ones() {
     let mut store = create_store_beyond_its_history().await;
     let copy = store.load_snapshot().await;

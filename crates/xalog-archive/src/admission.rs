@@ -155,11 +155,14 @@ impl AdmissionRules<'_> {
         }
         // A clone of a disk has the archived position too. A store that has moved has left its archived endpoint.
         if !self.is_change_accepted() && !has_common_address(&store.endpoint, &source.endpoint) {
-            match source.compare_endpoints(&store.endpoint, position).await {
+            match source.compare_endpoints(store, position).await {
                 Ok(EndpointChange::Moved) => {}
                 Ok(EndpointChange::Copied) => return Err(self.describe_second_copy(source, store)),
                 Ok(EndpointChange::Unproven) => {
                     return Ok(Admission::Deferred(self.describe_unproven_move(source, store)));
+                }
+                Err(ArchiveError::Diverged(reason)) => {
+                    return Ok(Admission::Deferred(self.describe_lost_records(&reason)));
                 }
                 Err(error) => return Ok(Admission::Deferred(error)),
             }

@@ -89,6 +89,10 @@ struct Archiver<'a> {
     race_backoff: Option<(Instant, Duration)>,
     has_silent_store: bool,
     round_watch: RoundWatch,
+    /// The last round that this process has read or written, or 0.
+    known_round_number: u64,
+    /// Whether the archive has lost that round, and that has been counted.
+    has_reported_lost_rounds: bool,
 }
 
 fn get_unix_time_ms() -> u64 {
@@ -96,11 +100,15 @@ fn get_unix_time_ms() -> u64 {
 }
 
 /// A damaged last round ends every chain, because nothing else lists its chunks. A server may list an object before
-/// it serves it, so this first waits for one that is unavailable.
+/// it serves it, so this first waits for one that is unavailable. A round that only the marker names is missing too, and
+/// its number is not used again, so that a verification still reports it.
 pub(crate) async fn load_last_round(archive: &Archive) -> Result<(u64, Round)> {
     let (deadline, mut has_warned) = (Instant::now() + UNAVAILABLE_ROUND_TIMEOUT, false);
     loop {
-        let (first_number, last_number) = archive.find_round_numbers().await?.into_inner();
+        // Before the listing, which then has the round that it names.
+        let marked_number = catch_damage(archive.read_last_round_marker(false).await)?.unwrap_or(0);
+        let (first_number, listed_number) = archive.find_round_numbers().await?.into_inner();
+        let last_number = listed_number.max(marked_number);
         if last_number < first_number {
             return Ok((last_number, Round::default()));
         }
@@ -113,7 +121,8 @@ pub(crate) async fn load_last_round(archive: &Archive) -> Result<(u64, Round)> {
                 sleep(Duration::from_secs(1)).await;
             }
             Err(_) => {
-                let round = archive.find_last_intact_round(first_number..=last_number - 1).await?;
+                let round =
+                    archive.find_last_intact_round(first_number..=listed_number.min(last_number - 1)).await?;
                 // The search also ends when an outage of all reads does.
                 let last_round = catch_damage(archive.read_round(last_number).await)?.ok();
                 return Ok((last_number, last_round.or(round).unwrap_or_default()));
@@ -371,12 +380,35 @@ impl Archiver<'_> {
         )))
     }
 
+    /// Reports rounds that have disappeared together with their marker. Fails while all have, because the directory may
+    /// be the mount point of an unmounted volume.
+    fn check_lost_rounds(&mut self, last_number: u64) -> Result<()> {
+        let known_number = self.known_round_number;
+        if last_number < known_number && !std::mem::replace(&mut self.has_reported_lost_rounds, true) {
+            self.metrics.gaps.inc();
+            tracing::error!(
+                last_number,
+                known_number,
+                "the archive has lost its newest rounds and their times"
+            );
+        }
+        if last_number == 0 && known_number > 0 {
+            return Err(ArchiveError::Store(format!(
+                "--archive had round {known_number}, and is empty now; mount its volume again, or restart the archiver \
+                 to begin a new archive"
+            )));
+        }
+        (self.known_round_number, self.has_reported_lost_rounds) = (last_number, false);
+        Ok(())
+    }
+
     /// Returns the new last round, unless another archiver has written it, or this one must write none.
     async fn write_round(&mut self, last_round: Option<Round>) -> Result<Option<Round>> {
         let (last_number, previous) = match last_round {
             Some(round) => (round.number, round),
             None => {
                 let (last_number, previous) = load_last_round(self.archive).await?;
+                self.check_lost_rounds(last_number)?;
                 self.metrics.record_round(&previous);
                 self.check_clock(&previous)?;
                 (last_number, previous)
@@ -402,7 +434,7 @@ impl Archiver<'_> {
                 "the archive's server ignores If-None-Match, so two archivers could overwrite a round";
             return Err(ArchiveError::InvalidArgument(message.into()));
         }
-        self.has_checked_conditional_put = true;
+        (self.has_checked_conditional_put, self.known_round_number) = (true, round.number);
         self.metrics.record_round(&round);
         self.start_base_job(&round);
         self.write_marker(round.number).await;
@@ -526,7 +558,12 @@ pub async fn run_archiver(
     let sources =
         options.endpoints.iter().map(|endpoint| StoreSource::new(endpoint, &options.client_options));
     let (sources, retention) = (sources.collect::<Result<Vec<_>>>()?, options.retention);
-    JobDirectory::create(&options.staging_directory)?;
+    match JobDirectory::create(&options.staging_directory) {
+        Err(error) if error.is_storage_full() => {
+            tracing::warn!(%error, "--staging-directory is full; rounds continue, but each base fails until it has space")
+        }
+        result => drop(result?),
+    }
     let (may_prune, pruning_permission) = watch::channel(false);
     let mut archiver = Archiver {
         archive,
@@ -546,6 +583,8 @@ pub async fn run_archiver(
         race_backoff: None,
         has_silent_store: false,
         round_watch: RoundWatch::new(0),
+        known_round_number: 0,
+        has_reported_lost_rounds: false,
     };
     tokio::select! {
         result = archiver.write_rounds() => result,

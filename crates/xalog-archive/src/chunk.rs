@@ -6,6 +6,7 @@ use std::{ops::RangeInclusive, pin::pin};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
+use xalog_engine::{offline::is_new_row_write, records::decode_record};
 use xalog_log::{
     Batch, Location, LogTip,
     batch::{SegmentTag, padding::restore_padding},
@@ -65,6 +66,18 @@ impl Chunk {
         Ok(())
     }
 
+    /// Whether a client has written a row in `incarnation`.
+    pub(crate) fn has_row_write(&self, incarnation: u64) -> Result<bool> {
+        for batch in self.list_batches().filter(|batch| batch.header.incarnation == incarnation) {
+            for record in batch.parse_records() {
+                if is_new_row_write(&decode_record(&record?)?) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// With their padding.
     pub(crate) fn get_length(&self) -> u64 {
         self.bytes.len() as u64
@@ -81,7 +94,11 @@ impl Chunk {
     }
 }
 
-async fn decode_chunk(path: Path, salt: u64, body: Bytes) -> Result<Chunk> {
+pub(crate) fn encode_chunk(first_batch: Location, unpadded_batches: &[u8]) -> Bytes {
+    [&encode_value(&first_batch), unpadded_batches].concat().into()
+}
+
+pub(crate) async fn decode_chunk(path: Path, salt: u64, body: Bytes) -> Result<Chunk> {
     let error = ArchiveError::from_damage(&path, "has an invalid batch");
     let chunk = tokio::task::spawn_blocking(move || Chunk::decode(path, salt, &body)).await;
     chunk.expect("the job is not cancelled").ok_or(error)
@@ -96,7 +113,7 @@ impl Archive {
         unpadded_batches: &[u8],
     ) -> Result<Chunk> {
         let path = get_chunk_path(round, store, store.chunk_count);
-        let body = Bytes::from([&encode_value(&store.next_batch), unpadded_batches].concat());
+        let body = encode_chunk(store.next_batch, unpadded_batches);
         // Otherwise damage in transit would get a valid checksum, and be found only once the history has expired.
         let chunk = decode_chunk(path.clone(), store.salt, body.clone()).await?;
         self.write_object(&path, body).await.map(|()| chunk)

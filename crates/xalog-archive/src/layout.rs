@@ -25,14 +25,18 @@ pub const LAST_ROUND_PATH: &str = "last-round/newest.marker";
 pub const HEARTBEAT_PATH: &str = "last-round/heartbeat.marker";
 pub const STORES_PREFIX: &str = "stores";
 /// One page of an S3 listing.
-const ROUNDS_PER_GROUP: u64 = 1000;
+pub const ROUNDS_PER_GROUP: u64 = 1000;
 
 fn format_grouped_number(number: u64) -> String {
     format!("{:012}/{number:012}", number.next_multiple_of(ROUNDS_PER_GROUP))
 }
 
+pub fn format_store_prefix(store_id: StoreId) -> String {
+    format!("{STORES_PREFIX}/{store_id}")
+}
+
 fn format_timeline_prefix(store_id: StoreId, timeline_id: u64) -> String {
-    format!("{STORES_PREFIX}/{store_id}/{timeline_id:016x}")
+    format!("{}/{timeline_id:016x}", format_store_prefix(store_id))
 }
 
 pub fn get_round_path(number: u64) -> Path {

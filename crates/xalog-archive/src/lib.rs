@@ -13,6 +13,7 @@ mod cut_check;
 mod error;
 mod layout;
 mod metrics;
+mod outage;
 mod planner;
 mod point_search;
 mod pruning;

@@ -9,6 +9,7 @@
 
 mod events;
 mod evidence;
+mod later_commits;
 #[cfg(test)]
 mod model;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod two_phase_cases;
 
 use std::{
     collections::{HashMap, HashSet},
+    ops::RangeInclusive,
     path::Path,
     pin::pin,
 };
@@ -41,10 +43,12 @@ pub struct PlannedTransaction {
     /// Without a branch qualifier.
     pub xid: Xid,
     pub assessment: Assessment,
-    /// Each of `branches` has voted after the previous round's time.
+    /// Each of `branches` has voted after the previous round's time, and no outage follows that round.
     pub has_only_recent_votes: bool,
     /// Those that are in doubt at the cut.
     pub branches: Vec<(StoreId, Xid)>,
+    /// The assessment if the commit of another application counted, where only that leaves it undecided.
+    foreign_commit: Option<Assessment>,
 }
 
 pub struct RestorePlan {
@@ -103,15 +107,19 @@ struct Planner<'a, S> {
 
 impl<'a, S: EventSource> Planner<'a, S> {
     /// Visits the store's events from round `first_number` up to its horizon.
-    async fn scan_events(
+    async fn scan_events(&self, base: Base, first_number: u64, visit_event: impl FnMut(Event)) -> Result<()> {
+        self.scan_rounds(base, first_number..=self.round.number, visit_event).await
+    }
+
+    async fn scan_rounds(
         &self,
         base: Base,
-        first_number: u64,
+        numbers: RangeInclusive<u64>,
         mut visit_event: impl FnMut(Event),
     ) -> Result<()> {
         let read_events =
             |round: &Round, store: &StoreEntry, index| self.source.read_events(round, store, index);
-        let mut chunks = pin!(self.archive.map_chunks(base, first_number..=self.round.number, read_events));
+        let mut chunks = pin!(self.archive.map_chunks(base, numbers, read_events));
         while let Some(events) = chunks.try_next().await? {
             events.into_iter().for_each(&mut visit_event);
         }
@@ -309,6 +317,7 @@ impl<'a, S: EventSource> Planner<'a, S> {
         self.advance_cuts(&mut stores).await?;
         let mut transactions = self.assess_transactions(&stores).await?;
         self.follow_later_decisions(&mut stores, &mut transactions).await?;
+        self.prove_later_commits(&stores, &mut transactions).await?;
         if transactions.iter().any(|transaction| !transaction.assessment.is_proven)
             && let Some(damage) = stores.iter_mut().find_map(|store| store.heuristic_commit_damage.take())
         {

@@ -1,15 +1,22 @@
-use std::{ops::RangeInclusive, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{
+    StreamExt, TryStreamExt, future,
+    stream::{self, BoxStream},
+};
 use object_store::path::Path;
 use tokio::time::Instant;
 
 use crate::{
     Archive, Result, Round,
     layout::{
-        FIRST_ROUND_PREFIX, LAST_ROUND_PREFIX, ROUNDS_PREFIX, STORES_PREFIX, get_chunk_path,
-        get_first_round_path,
+        FIRST_ROUND_PREFIX, LAST_ROUND_PREFIX, ROUNDS_PER_GROUP, ROUNDS_PREFIX, STORES_PREFIX,
+        format_store_prefix, get_chunk_path, get_first_round_path,
     },
+    outage::SupersededObjects,
     temporary_files::MIN_ABANDONED_AGE,
 };
 
@@ -42,8 +49,11 @@ impl Archive {
         let uptime_ms =
             self.find_last_intact_round(numbers.clone()).await?.map_or(0, |round| round.uptime_ms);
         let has_expired = |round: &Round| round.uptime_ms.saturating_add(retention_ms) <= uptime_ms;
-        if let Some(point) =
-            self.find_last_round(numbers, has_expired).await?.and_then(|round| round.restore_point)
+        let expired_round = self.find_last_round(numbers, has_expired).await?.unwrap_or_default();
+        for objects in self.list_superseded_objects(&expired_round).await? {
+            self.delete_superseded_objects(&objects).await?;
+        }
+        if let Some(point) = expired_round.restore_point
             && point.base_round_number > first_number
         {
             first_number = point.base_round_number;
@@ -74,6 +84,26 @@ impl Archive {
         }
         for prefix in [FIRST_ROUND_PREFIX, LAST_ROUND_PREFIX] {
             self.delete_temporary_files(&prefix.into(), MIN_ABANDONED_AGE).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_superseded_objects(&self, objects: &SupersededObjects) -> Result<()> {
+        let store = format_store_prefix(objects.store_id).into();
+        for timeline in self.objects.list_with_delimiter(Some(&store)).await?.common_prefixes {
+            for (number, base) in self.list_numbered_children(&timeline.clone().join("bases")).await? {
+                if objects.base_numbers.contains(&number) {
+                    self.delete_recursively(base).await?;
+                }
+            }
+            let Range { start, end } = objects.chunk_numbers;
+            for (last_number, group) in self.list_numbered_children(&timeline.join("chunks")).await? {
+                if (start..end + ROUNDS_PER_GROUP).contains(&last_number) {
+                    let mut chunks = self.list_numbered_children(&group).await?;
+                    chunks.retain(|(number, _)| objects.contains_chunk(*number));
+                    self.delete_objects(stream::iter(chunks).map(|(_, path)| Ok(path)).boxed()).await?;
+                }
+            }
         }
         Ok(())
     }
@@ -109,6 +139,10 @@ impl Archive {
                 self.objects.list(Some(&path)).map_ok(|object| object.location).boxed()
             }
         };
+        self.delete_objects(paths).await
+    }
+
+    async fn delete_objects(&self, paths: BoxStream<'static, object_store::Result<Path>>) -> Result<()> {
         // Another archiver may be pruning too.
         let results = self.objects.delete_stream(paths);
         let results = results

@@ -10,7 +10,7 @@ use xalog_replication::file_set::{FileEntry, FileSet};
 
 use crate::{
     base::PART_SIZE,
-    layout::{get_file_set_path, get_round_path},
+    layout::{get_chunk_path, get_file_set_path, get_round_path},
     storage::encode_object,
     *,
 };
@@ -47,7 +47,8 @@ fn create_file_set(files: Vec<FileEntry>) -> FileSet {
 }
 
 /// Writes round N, at N seconds, for the Nth event: `.` is a complete round, `s` has a silent store, `b` a new base,
-/// `g` a gap, and `m` follows the marker. `+` and `-` are complete rounds that first step the clock by a year.
+/// `g` a gap, and `m` follows the marker. `+` and `-` are complete rounds that first step the clock by a year. `B` is `s` with
+/// a new base, and `h` is `s` with an operator's commit.
 async fn write_rounds(archive: &Archive, events: &str) {
     let Base { store_id, position, tip, .. } = create_base(0);
     let mut store = StoreEntry {
@@ -65,7 +66,7 @@ async fn write_rounds(archive: &Archive, events: &str) {
     let (mut previous, mut clock_offset_ms) = (Round::default(), 0);
     for (number, event) in (1..).zip(events.chars()) {
         match event {
-            'b' => {
+            'b' | 'B' => {
                 let base = store.base.insert(create_base(number - 1));
                 archive.upload_base(base, &create_file_set(Vec::new()), "".as_ref()).await.unwrap();
             }
@@ -74,11 +75,17 @@ async fn write_rounds(archive: &Archive, events: &str) {
             '-' => clock_offset_ms -= YEAR_MS,
             _ => {}
         }
-        let mut round =
-            Round { number, is_complete: event != 's', stores: vec![store.clone()], ..Round::default() };
+        let mut round = Round {
+            number,
+            is_complete: !"sBh".contains(event),
+            stores: vec![store.clone()],
+            ..Round::default()
+        };
         round.set_times(&previous, number * 1000 + clock_offset_ms, 1000);
         round.link_to_previous(&previous);
         round.checks.has_marker = event == 'm';
+        round.checks.heuristic_round_numbers = previous.checks.heuristic_round_numbers;
+        round.checks.heuristic_round_numbers.extend((event == 'h').then_some((store_id, number)));
         assert!(archive.create_round(&round).await.unwrap());
         assert!(!archive.create_round(&round).await.unwrap());
         previous = round;
@@ -236,6 +243,49 @@ async fn pruning_keeps_every_later_time_and_the_latest_point() {
         let report = archive.verify_objects(|_, _| ()).await.unwrap();
         assert!(report.damage.is_empty());
         assert_eq!(report.restorable_times, [(first_number + 1) * 1000..=2_207_000]);
+    }
+}
+
+#[tokio::test]
+async fn pruning_deletes_the_expired_objects_of_an_outage_that_no_point_needs() {
+    // The points are rounds 2 to 10, and 202. The bases start at rounds 1, 10, 100, 150 and 200.
+    let silence = "s".repeat(49);
+    let events = format!(".b........B{}h{}B{silence}B{silence}B.", "s".repeat(68), "s".repeat(20));
+    for (retention_s, expected_bases, deleted_chunks) in [
+        (195, vec![1, 10, 100, 150, 200], 0..0),
+        (40, vec![1, 150, 200], 71..150),
+        (1, vec![1, 200], 71..200),
+    ] {
+        let (archive, mut chunk_paths) = (create_archive(), Vec::new());
+        write_rounds(&archive, &events).await;
+        for number in 1..=202 {
+            let round = archive.read_round(number).await.unwrap();
+            chunk_paths.push((number, get_chunk_path(&round, &round.stores[0], 0)));
+            archive.write_object(&chunk_paths.last().unwrap().1, Bytes::new()).await.unwrap();
+        }
+        archive.prune_objects(retention_s * 1000).await.unwrap();
+        let paths: Vec<_> =
+            archive.objects.list(None).map_ok(|object| object.location).try_collect().await.unwrap();
+        let bases = (1..=202).filter(|number| paths.contains(&get_file_set_path(&create_base(*number))));
+        assert_eq!(Vec::from_iter(bases), expected_bases);
+        for (number, path) in &chunk_paths {
+            assert_eq!(paths.contains(path), *number == 80 || !deleted_chunks.contains(number), "{path}");
+        }
+        let report = archive.verify_objects(|_, _| ()).await.unwrap();
+        assert!(report.damage.is_empty(), "{:?}", report.damage);
+        assert_eq!(report.restorable_times, [2000..=10_000, 202_000..=202_000]);
+
+        // A round that names a chunk makes a verification read it.
+        for number in [70, 80, 90, 201] {
+            let (mut round, path) = (archive.read_round(number).await.unwrap(), get_round_path(number));
+            round.stores[0].chunk_count = 1;
+            archive.objects.delete(&path).await.unwrap();
+            archive.create_round(&round).await.unwrap();
+            archive.objects.delete(&get_chunk_path(&round, &round.stores[0], 0)).await.unwrap();
+        }
+        archive.objects.delete(&get_file_set_path(&create_base(200))).await.unwrap();
+        let damage = archive.verify_objects(|_, _| ()).await.unwrap().damage;
+        assert_eq!(Vec::from_iter(damage.iter().map(|(number, _)| *number)), [70, 80, 201, 200]);
     }
 }
 

@@ -71,6 +71,8 @@ struct Verifier {
     has_marker: bool,
     /// No gap or unrestorable point has followed the last restorable one.
     is_range_open: bool,
+    /// In ascending order.
+    point_numbers: Vec<u64>,
     /// The result of the last cut check, and its inputs.
     last_cut_check: Option<(CutCheckKey, Option<String>)>,
 }
@@ -191,6 +193,7 @@ impl Verifier {
             self.is_range_open = false;
         }
         if round.restore_point.is_some_and(|point| point.round.number == round.number) {
+            self.point_numbers.push(round.number);
             self.add_point(archive, &round).await?;
         }
         self.has_marker |= round.checks.has_marker;
@@ -246,6 +249,8 @@ impl Archive {
         verifier.report.damage.extend(marked_number.err().map(|error| (u64::MAX, error)));
         let first_number = *self.find_round_numbers().await?.start();
         verifier.report.damage.retain(|(round_number, _)| *round_number >= first_number);
+        let precedes_point = |number: u64| verifier.point_numbers.binary_search(&(number + 1)).is_ok();
+        self.remove_superseded_damage(&mut verifier.report.damage, precedes_point).await?;
         Ok(verifier.report)
     }
 }

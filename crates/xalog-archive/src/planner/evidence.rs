@@ -31,7 +31,7 @@ use super::{
     CONCURRENT_STORE_COUNT, PlannedTransaction, Planner, StoreState,
     events::{Action, Event, EventSource},
 };
-use crate::Result;
+use crate::{MAX_POINT_DISTANCE_MS, Result, Round, error::catch_damage};
 
 #[derive(Default)]
 struct Transaction {
@@ -208,10 +208,15 @@ fn weigh_store_evidence(
     evidence: &[StoreEvidence],
     index: usize,
     transaction: &Transaction,
+    ignores_owners: bool,
 ) -> Assessment {
     let pairs = stores.iter().zip(evidence);
     let mut responses =
         Vec::from_iter(pairs.map(|(store, evidence)| evidence.build_response(store, index, transaction)));
+    if ignores_owners {
+        let branches = responses.iter_mut().flat_map(|response| &mut response.branches);
+        branches.for_each(|branch| branch.application_name.clear());
+    }
     let mut records = evidence.iter().filter_map(|evidence| evidence.records.get(&index));
     // A store never starts a marked transaction's XID again.
     let is_reused = transaction.voters.is_empty() && records.any(|records| records.is_reused);
@@ -435,15 +440,24 @@ impl<S: EventSource> Planner<'_, S> {
         Ok(has_changed)
     }
 
+    /// Whether the previous round may be over [`MAX_POINT_DISTANCE_MS`] older than the plan's.
+    async fn follows_outage(&self) -> Result<bool> {
+        let Round { number, unix_time_ms, .. } = self.round;
+        let previous = catch_damage(self.archive.read_round(number - 1).await)?;
+        Ok(!previous
+            .is_ok_and(|previous| previous.unix_time_ms.abs_diff(*unix_time_ms) <= MAX_POINT_DISTANCE_MS))
+    }
+
     pub(super) async fn assess_transactions(
         &self,
         stores: &[StoreState<'_>],
     ) -> Result<Vec<PlannedTransaction>> {
         let mut transactions = list_transactions(stores);
         // A vote follows the horizon of its evidence round, and so that round's time.
-        let recent_vote_flags = Vec::from_iter(
-            transactions.iter().map(|transaction| transaction.evidence_round_number + 1 == self.round.number),
-        );
+        let follows_outage = !transactions.is_empty() && self.follows_outage().await?;
+        let recent_vote_flags = Vec::from_iter(transactions.iter().map(|transaction| {
+            !follows_outage && transaction.evidence_round_number + 1 == self.round.number
+        }));
         for transaction in
             transactions.iter_mut().filter(|transaction| self.examined_xids.contains(&transaction.xid))
         {
@@ -454,13 +468,19 @@ impl<S: EventSource> Planner<'_, S> {
             evidence = self.collect_fleet_evidence(stores, &transactions).await?;
         }
         let assess = |(index, transaction): (usize, Transaction)| {
-            let assessment = weigh_store_evidence(stores, &evidence, index, &transaction);
+            let assessment = weigh_store_evidence(stores, &evidence, index, &transaction, false);
+            let foreign_commit = (transaction.has_owner && assessment.decision.is_none())
+                .then(|| weigh_store_evidence(stores, &evidence, index, &transaction, true))
+                .filter(|other| {
+                    other.decision == Some(Decision::Commit) && other.is_proven && !other.is_split
+                });
             let has_only_recent_votes = recent_vote_flags[index];
             PlannedTransaction {
                 xid: transaction.xid,
                 assessment,
                 has_only_recent_votes,
                 branches: transaction.branches,
+                foreign_commit,
             }
         };
         Ok(transactions.into_iter().enumerate().map(assess).collect())

@@ -180,3 +180,12 @@ async fn votes_are_recent_only_if_all_follow_the_previous_round() {
     fleet.write_round();
     assert!(!fleet.plan_transaction().await.has_only_recent_votes);
 }
+
+#[tokio::test]
+async fn votes_are_not_recent_in_the_first_round_after_an_outage() {
+    for (outage_ms, is_expected) in [(15_000, true), (15_001, false)] {
+        let mut fleet = Fleet::run_events("a:vote", false);
+        fleet.rounds.last_mut().unwrap().unix_time_ms = outage_ms;
+        assert_eq!(fleet.plan_transaction().await.has_only_recent_votes, is_expected, "{outage_ms}");
+    }
+}

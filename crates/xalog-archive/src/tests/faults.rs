@@ -195,6 +195,16 @@ async fn a_listed_last_round_is_damaged_only_if_it_stays_missing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_number_of_a_deleted_round_that_the_marker_names_is_not_used_again() {
+    for (marked_number, expected_number) in [(3, 4), (4, 4), (9, 9)] {
+        let archive = create_faulty_archive(".b..", |_, _, _| Ok(())).await;
+        archive.write_last_round_marker(marked_number).await.unwrap();
+        let (last_number, round) = load_last_round(&archive).await.unwrap();
+        assert_eq!((last_number, round.number), (expected_number, 4));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unreadable_round_affects_only_the_times_that_need_it() {
     for (failure_count, expected_times) in
         [(1, vec![2000..=8000]), (u64::MAX, vec![2000..=3000, 6000..=8000])]

@@ -644,3 +644,19 @@ async fn a_conditional_delete_commits_after_failed_ones_have_used_their_share_of
     .await;
     wait_until("the row is deleted", async || try_delete("value").await.is_ok()).await;
 }
+
+#[tokio::test]
+async fn an_archiver_starts_beside_a_full_staging_volume() {
+    let (node, directory) = (TestNode::start(), create_directory());
+    let volume = PowerLossVolume::create(&directory.path().join("staging"), 16 * MIB as u64).unwrap();
+    // Each directory takes an inode and a block.
+    let mut results = (0..).map(|index| fs::create_dir(volume.get_directory().join(index.to_string())));
+    assert_eq!(results.find_map(Result::err).unwrap().kind(), ErrorKind::StorageFull);
+    let [archive_path, log_path] = ["archive", "archiver.log"].map(|name| directory.path().join(name));
+    fs::create_dir(&archive_path).unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["archive", "--endpoints", &node.process.get_endpoint(), "--archive"]).arg(&archive_path);
+    let _archiver =
+        ChildProcess::start(command.arg("--staging-directory").arg(volume.get_directory()), &log_path);
+    wait_until("the archiver writes a round", async || archive_path.join("rounds").exists()).await;
+}

@@ -403,6 +403,19 @@ async fn an_archiver_of_an_idle_clone_of_an_unreachable_store_makes_no_time_rest
 }
 
 #[tokio::test]
+async fn an_archiver_of_a_clone_that_has_logged_only_outcomes_makes_no_time_restorable() {
+    let (mut nodes, clone, archive) = start_clone().await;
+    nodes[0].process.kill().unwrap();
+    let request = create_execute(
+        "read-only",
+        vec![xalog_client::operation::get("key")],
+        xalog_proto::Completion::Commit,
+    );
+    clone.create_client().execute(request).await.unwrap();
+    archive.assert_clone_is_not_archived(&clone).await;
+}
+
+#[tokio::test]
 async fn an_idle_store_at_another_address_is_archived_after_a_write_or_with_the_flag() {
     for uses_flag in [false, true] {
         let (mut nodes, clone, archive) = start_clone().await;

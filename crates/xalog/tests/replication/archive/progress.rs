@@ -2,6 +2,7 @@
 
 use std::{fs, time::Duration};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
@@ -80,4 +81,22 @@ async fn verify_names_the_deleted_newest_round() {
     archive.run_verify().assert_failure(8, &format!("{number:012}.round is missing"));
     fs::remove_file(format!("{}/last-round/newest.marker", archive.url)).unwrap();
     archive.run_verify().assert_failure(8, "newest.marker is missing");
+}
+
+#[tokio::test]
+async fn an_archiver_begins_no_new_archive_while_its_volume_is_unmounted() {
+    let (node, archive) = (TestNode::start(), TestArchive::create());
+    let _archiver = archive.start_archiver(&[node.process.get_endpoint()], &[]);
+    archive.wait_for_restore_point().await;
+    let [file, mount_point] = ["file", "mount-point"].map(|name| archive.directory.path().join(name));
+    fs::write(&file, "").and_then(|()| fs::create_dir(&mount_point)).unwrap();
+    let exchange_archive = |path| renameat_with(CWD, &archive.url, CWD, path, RenameFlags::EXCHANGE).unwrap();
+    // The file fails the running round, which could otherwise end in the mount point.
+    exchange_archive(&file);
+    archive.wait_for_message("cannot write a round").await;
+    exchange_archive(&mount_point);
+    archive.wait_for_message("the archive has lost its newest rounds").await;
+    assert!(archive.open_reader().find_round_numbers().await.unwrap().is_empty());
+    exchange_archive(&file);
+    archive.wait_for_restore_point().await;
 }

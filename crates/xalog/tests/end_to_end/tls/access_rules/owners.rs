@@ -655,25 +655,44 @@ async fn plan_takes_the_owner_of_a_read_only_vote_from_its_claim() {
     }
 }
 
-/// An open bug: see `journal/bugs/plan-across-applications-needs-decisions.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the plan has ignored the later commit")]
 async fn plan_commits_a_transaction_of_two_applications_that_a_later_round_shows_whole() {
-    check_plan_before_decision("inventory", BranchState::Active, false, true).await;
+    check_plan_before_decision("inventory", BranchState::Active, false, Some(LaterDecision::Commit)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plan_leaves_a_transaction_of_two_applications_undecided_after_a_later_vote_or_rollback() {
+    tokio::join!(
+        check_plan_before_decision(
+            "inventory",
+            BranchState::Active,
+            false,
+            Some(LaterDecision::VoteAndCommit)
+        ),
+        check_plan_before_decision("inventory", BranchState::Active, false, Some(LaterDecision::Rollback)),
+    );
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LaterDecision {
+    Commit,
+    /// A further branch votes on the second store first.
+    VoteAndCommit,
+    Rollback,
 }
 
 async fn check_plan(name: &str, state: BranchState, is_claim_in_base: bool) {
-    check_plan_before_decision(name, state, is_claim_in_base, false).await;
+    check_plan_before_decision(name, state, is_claim_in_base, None).await;
 }
 
 /// Billing's booking has voted on the first store. The certificate `name` has a branch in `state` on the second.
-/// `Active` stands for a one-phase commit outside a series. With `commits_later`, the archive has billing's commit in a
+/// `Active` stands for a one-phase commit outside a series. The archive has billing's `later_decision` in a
 /// round after the plan's.
 async fn check_plan_before_decision(
     name: &str,
     state: BranchState,
     is_claim_in_base: bool,
-    commits_later: bool,
+    later_decision: Option<LaterDecision>,
 ) {
     let fleet = Fleet::<2>::start_nodes();
     let (billing, [_, sibling], create_id) =
@@ -745,22 +764,41 @@ async fn check_plan_before_decision(
         })
     };
     wait_until("the plan has both votes", has_both_votes).await;
-    if commits_later {
+    if let Some(later_decision) = later_decision {
         let plan: serde_json::Value = serde_json::from_slice(&fs::read(&plan_path).unwrap()).unwrap();
-        commit_xid(&billing[0], &xid).await.unwrap();
+        if later_decision == LaterDecision::VoteAndCommit {
+            let late_xid = Xid { branch_qualifier: "late".into(), ..xid.clone() };
+            prepare_xid(&billing[1], &late_xid, operation::put("billing/1", ""), &[]).await;
+            commit_xid(&billing[1], &late_xid).await.unwrap();
+        }
+        match later_decision {
+            LaterDecision::Rollback => drop(roll_back_xid(&billing[0], &xid).await.unwrap()),
+            _ => drop(commit_xid(&billing[0], &xid).await.unwrap()),
+        }
         let has_commit = async || {
             create_plan();
             fs::read_to_string(&plan_path).is_ok_and(|plan| !plan.contains("different transactions"))
         };
         wait_until("the archive has billing's commit", has_commit).await;
+        let read_cut_time = || {
+            serde_json::from_slice::<serde_json::Value>(&fs::read(&plan_path).unwrap()).unwrap()["cut_time"]
+                .clone()
+        };
+        let decision_time = read_cut_time();
+        let has_later_round = async || {
+            create_plan();
+            read_cut_time() != decision_time
+        };
+        wait_until("a complete round follows the decision", has_later_round).await;
         archiver.kill().and_then(|()| archiver.wait()).unwrap();
         fs::remove_file(&plan_path).unwrap();
         let until_flag = format!("--until={}", plan["cut_time"].as_str().unwrap());
         let result = run_xalog(&["plan-restore", &archive_flag, &until_flag, plan_path.to_str().unwrap()]);
         assert!(fs::read_to_string(&plan_path).unwrap().contains("1:manager:"), "{result:?}");
-        return assert!(
+        return assert_eq!(
             result.stdout.contains("1 committed"),
-            "the plan has ignored the later commit: {result:?}"
+            later_decision == LaterDecision::Commit,
+            "{result:?}"
         );
     }
     archiver.kill().and_then(|()| archiver.wait()).unwrap();

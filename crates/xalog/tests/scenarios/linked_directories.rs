@@ -99,11 +99,12 @@ async fn a_running_node_does_not_change_a_directory_that_has_replaced_its_own() 
     let _ = try_put(&client, "key", "written beside the swap").await;
     // It has seen the other history, and would mark the current directory stale.
     drop(client);
-    // A stop writes the manifest and a checkpoint, unless the node has already failed.
-    let _ = node.process.stop();
+    // The manifest is written soon after each commit.
+    assert!(!node.process.wait_for_exit().unwrap().success());
     let comparison = Command::new("diff").arg("-r").args([&path, &reference]).output().unwrap();
     assert!(comparison.status.success(), "{comparison:?}");
-    assert!(fs::read_to_string(&node.process.log_path).unwrap().contains("was moved or replaced"));
+    let output = fs::read_to_string(&node.process.log_path).unwrap();
+    assert!(output.contains("was moved or replaced"), "{output}");
     node.process.start().unwrap();
     assert_eq!(try_get(&node.create_client(), "key").await.unwrap().as_deref(), Some("current"));
 }

@@ -3,6 +3,7 @@
 mod checked_copy;
 mod damaged_tail;
 mod read_timeout;
+pub(crate) mod repeated_restore;
 #[cfg(test)]
 mod tests;
 
@@ -34,9 +35,9 @@ use xalog_replication::{
     transfer::{Pace, Transfer, TransferProgress},
 };
 
-pub(crate) use self::checked_copy::{FileOrigin, find_damaged_files};
 use self::checked_copy::{
-    discard_staged_files, mark_damaged_files, remove_index, restage_damaged_files, stage_files,
+    FileOrigin, discard_staged_files, find_damaged_files, mark_damaged_files, remove_index,
+    restage_damaged_files, stage_files,
 };
 
 /// A restore gets zeros for a failed read, so it accepts damage only if it finds it again after each of these.
@@ -292,7 +293,7 @@ pub async fn restore_store(
 ) -> Result<CopyReport> {
     let (source, file_set, truncation) = open_intact_prefix(environment, backup_directory).await?;
     let report =
-        restore_file_set(environment, (source.connect(), file_set), data_directory, progress).await?;
+        restore_or_repair(environment, (source.connect(), file_set), data_directory, progress).await?;
     Ok(CopyReport { truncation, ..report })
 }
 
@@ -306,8 +307,20 @@ pub async fn restore_rehearsal_store(
     let (source, mut file_set, truncation) = open_intact_prefix(environment, backup_directory).await?;
     crate::rehearsal::convert_to_rehearsal(&mut file_set);
     let report =
-        restore_file_set(environment, (source.connect(), file_set), data_directory, progress).await?;
+        restore_or_repair(environment, (source.connect(), file_set), data_directory, progress).await?;
     Ok(CopyReport { truncation, ..report })
+}
+
+async fn restore_or_repair(
+    environment: &Environment,
+    (source, file_set): (Link, FileSet),
+    data_directory: &Path,
+    progress: &TransferProgress,
+) -> Result<CopyReport> {
+    match repeated_restore::repair_accepted_copy(environment, &source, &file_set, data_directory).await? {
+        Some(report) => Ok(report),
+        None => restore_file_set(environment, (source, file_set), data_directory, progress).await,
+    }
 }
 
 /// Opens the backup of a single store. Also returns a description of the damage, if the file set ends at it. Blocks.

@@ -29,7 +29,11 @@ use xalog_replication::{
 };
 
 use crate::{
-    backup::{FileOrigin, find_damaged_files, open_backup, restore_file_set},
+    backup::{
+        open_backup,
+        repeated_restore::{has_served, list_damaged_segments, repair_segments},
+        restore_file_set,
+    },
     rehearsal::{convert_to_rehearsal, derive_rehearsal_id},
 };
 
@@ -102,13 +106,6 @@ impl CutSource for Path {
             open_backup(&overlay, self, Some((cut.store_id, cut.incarnation, cut.last_sequence)))?;
         Ok((source.connect(), file_set))
     }
-}
-
-async fn list_damaged_segments(environment: &Environment, data_directory: &Path) -> Result<Vec<String>> {
-    let replica = Replica::open(environment, data_directory)?;
-    let files = find_damaged_files(&replica, &replica.describe_store()?, FileOrigin::Installed, &[]).await?;
-    replica.close();
-    Ok(files.into_iter().filter(|file| file.get_segment().is_some()).map(|file| file.name).collect())
 }
 
 async fn send_request(engine: &Engine, request: Request) -> Result<Response> {
@@ -222,8 +219,7 @@ fn find_earlier_restore(
     if let Some(copied_tip) = manifest.timelines.unfinished_cut {
         return Ok((copied_tip == tip).then_some(EarlierRestore::Copied));
     }
-    let has_served = manifest.get_accepted_loss_bound() < manifest.get_incarnation_floor();
-    match manifest.timelines.get_current_cut().filter(|_| !has_served) {
+    match manifest.timelines.get_current_cut().filter(|_| !has_served(&manifest)) {
         None => Ok(None),
         Some(own_cut) if own_cut.id != cut.id => fail!(
             Refused,
@@ -234,7 +230,7 @@ fn find_earlier_restore(
     }
 }
 
-/// Makes `data_directory` a store that may serve. Resumes an interrupted call, and does nothing after a complete one.
+/// Makes `data_directory` a store that may serve. Resumes an interrupted call, and only repairs damage after a complete one.
 /// Returns the damaged segments that the result has.
 pub async fn restore_cut<S: CutSource + ?Sized>(
     environment: &Environment,
@@ -251,7 +247,14 @@ pub async fn restore_cut<S: CutSource + ?Sized>(
     };
     let (store_id, tip) = (convert_id(store_cut.store_id), (store_cut.incarnation, store_cut.last_sequence));
     let (step, damage) = match find_earlier_restore(environment, data_directory, store_id, tip, &cut)? {
-        Some(step) => (step, list_damaged_segments(environment, data_directory).await?),
+        Some(step) => match list_damaged_segments(environment, data_directory).await {
+            Ok(damage) if damage.is_empty() => (step, damage),
+            // An error that is not due to damage occurs again.
+            _ => {
+                let (link, file_set) = source.open_file_set(environment, &store_cut).await?;
+                (step, repair_segments(environment, &link, &file_set, data_directory).await?)
+            }
+        },
         None => {
             let (link, mut file_set) = source.open_file_set(environment, &store_cut).await?;
             // Installed together with the copy, which is thus never taken for the backup of a single store.

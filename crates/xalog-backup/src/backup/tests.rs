@@ -445,9 +445,36 @@ async fn transient_read_errors_do_not_truncate_a_restored_log() {
     }
 }
 
-/// An open bug: see `journal/bugs/transient-read-error-damages-restored-store.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repeated restore keeps the damage")]
+async fn a_repeated_restore_repairs_a_store_whose_loss_is_accepted_and_refuses_an_intact_one() {
+    let (initial_disk, _) = create_fleet_backup().await;
+    let (backup_path, data_path) = (Path::new(BACKUP_DIRECTORY), Path::new(DATA_DIRECTORY));
+    let path = backup_path.join("log/head-000000000000.segment");
+    let (bytes, mut repair_count) = (initial_disk.read_file(&path), 0);
+    for offset in (0..bytes.len()).step_by(BLOCK_SIZE).take(8) {
+        let disk = initial_disk.fork(1);
+        let restore_to_disk = async || {
+            restore_store(&create_environment(&disk), backup_path, data_path, &Default::default()).await
+        };
+        disk.make_block_unreadable(&path, offset as u64);
+        if !restore_to_disk()
+            .await
+            .is_ok_and(|report| report.truncation.is_none() && !report.damage.is_empty())
+        {
+            continue;
+        }
+        xalog_replication::accept_data_loss(&create_environment(&disk), data_path).unwrap();
+        assert!(!restore_to_disk().await.unwrap().damage.is_empty(), "offset {offset}");
+        disk.delete_file(&path);
+        disk.write_file(&path, &bytes);
+        assert_eq!(restore_to_disk().await.unwrap().damage, [""; 0], "offset {offset}");
+        assert!(matches!(restore_to_disk().await, Err(ReplicationError::Refused(_))));
+        repair_count += 1;
+    }
+    assert!(repair_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_repeated_restore_replaces_a_block_that_has_become_readable() {
     let (initial_disk, restore_fleet_store) = create_fleet_backup().await;
     let path = Path::new(BACKUP_DIRECTORY).join("log/head-000000000000.segment");

@@ -32,7 +32,7 @@ impl Replica {
 
     /// Returns the first damaged batch from `start` to `tip` or the end of the segment, and the offset of the next valid
     /// header.
-    pub(crate) fn find_segment_damage(
+    pub fn find_segment_damage(
         &self,
         start: Location,
         tip: Option<LogTip>,
@@ -83,7 +83,7 @@ impl Replica {
 
     /// Has no effect unless `bytes` are the batch that this damaged copy had at `location`. Returns whether it has
     /// written them.
-    pub(crate) fn overwrite_damaged_batch(&self, location: Location, bytes: &[u8]) -> Result<bool> {
+    pub fn overwrite_damaged_batch(&self, location: Location, bytes: &[u8]) -> Result<bool> {
         let (Some(_), Some(identity)) = (self.get_damage(), self.get_identity()) else { return Ok(false) };
         let tag = SegmentTag::new(identity.salt, location.segment);
         let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else {

@@ -333,6 +333,7 @@ async fn open_intact_prefix(
         let source =
             open_source_replica(&OfflineStore::create_salvage_overlay(environment), backup_directory)?;
         let Some((file_set, truncation)) = damaged_tail::describe_intact_prefix(&source)? else {
+            let source = open_padded_replica(environment, source, backup_directory)?;
             return source.describe_store().map(|file_set| (source, file_set, None));
         };
         let Some(delay) = delays.next() else {
@@ -351,6 +352,21 @@ async fn open_intact_prefix(
         source.close();
         tokio::time::sleep(delay).await;
     }
+}
+
+/// Returns `source`, unless it lacks segments whose loss its index covers. Blocks.
+fn open_padded_replica(
+    environment: &Environment,
+    source: Arc<Replica>,
+    backup_directory: &Path,
+) -> Result<Arc<Replica>> {
+    let overlay = OfflineStore::create_salvage_overlay(environment);
+    if !damaged_tail::pad_incomplete_segments(&source, &overlay)? {
+        return Ok(source);
+    }
+    // Its overlay holds the directory's lock.
+    drop(source);
+    open_source_replica(&overlay, backup_directory)
 }
 
 fn open_source_replica(overlay: &Environment, backup_directory: &Path) -> Result<Arc<Replica>> {

@@ -3,7 +3,8 @@
 use std::ops::RangeBounds;
 
 use xalog_engine::offline::find_earliest_log_end;
-use xalog_log::{LogError, LogPosition, Manifest, SegmentId};
+use xalog_log::{IoAction, IoContext, LogError, LogPosition, Manifest, SegmentId};
+use xalog_platform::Environment;
 use xalog_replication::{error::Result, file_set::FileSet, replica::Replica};
 
 /// Whether the log has every record since its start. A cleaner drops values that only later records replace.
@@ -71,4 +72,33 @@ pub fn describe_intact_prefix(replica: &Replica) -> Result<Option<(FileSet, Stri
     segments.filter(|(segment, _)| segment.is_head()).for_each(|(_, length)| *length = 0);
     manifest.incarnations.retain(|incarnation| incarnation.id <= tip.incarnation);
     Ok(Some((files.describe_store(identity, manifest, tip, checkpoint)?, description)))
+}
+
+/// Gives the missing and short segments that a replay from the checkpoint does not read their listed lengths in `overlay`,
+/// with zeros. The index then shows which rows are lost, as it does for unreadable blocks. Returns whether there is such
+/// a segment. `replica` is the same directory. Blocks.
+pub fn pad_incomplete_segments(replica: &Replica, overlay: &Environment) -> Result<bool> {
+    let (Some(manifest), Some((_, checkpoint))) = (replica.get_manifest(), replica.files.read_checkpoint()?)
+    else {
+        return Ok(false);
+    };
+    // Without its index, the result could not start.
+    if !replica.files.list_tables(&checkpoint)?.1 {
+        return Ok(false);
+    }
+    let (file_system, mut is_padded) = (&*overlay.file_system, false);
+    for (&segment, &length) in manifest.segments.iter() {
+        let is_replayed = segment.is_head() && segment >= checkpoint.position.batch.segment;
+        if is_replayed || find_incomplete_segment(replica, &manifest, segment..=segment).is_none() {
+            continue;
+        }
+        let path = replica.files.log_directory.join(segment.to_string());
+        let file = match file_system.open_for_writing(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => file_system.create_file(&path),
+            result => result,
+        };
+        file.and_then(|file| file.allocate(length.into())).with_path(IoAction::Allocate, &path)?;
+        is_padded = true;
+    }
+    Ok(is_padded)
 }

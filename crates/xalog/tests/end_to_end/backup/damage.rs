@@ -358,12 +358,38 @@ async fn a_log_may_not_be_cut_once_the_cleaner_has_added_or_removed_a_segment_af
     assert!(!may_cut(&with_output) && !may_cut(&manifest));
 }
 
+#[tokio::test]
+async fn a_backup_that_lacks_its_first_segment_restores_the_rows_of_the_others() {
+    let mut fixture = Fixture::start_with_backup().await;
+    let (path, offset) = find_bytes(&fixture.backup_directory, "segment", "live-value");
+    for (name, segment_length) in [("short", Some(100)), ("missing", None)] {
+        assert!(segment_length < Some(offset as u64));
+        match segment_length {
+            Some(length) => fs::File::options().write(true).open(&path).unwrap().set_len(length).unwrap(),
+            None => fs::remove_file(&path).unwrap(),
+        }
+        fixture.restore(name, &["--accept-data-loss"]).assert_failure(8, "is restored with damage");
+        assert_eq!(fs::metadata(&path).ok().map(|metadata| metadata.len()), segment_length);
+        let client = fixture.node.crash_and_restart();
+        assert_refused(try_get(&client, "a-slot").await, ErrorCode::DataCorrupted);
+        let mut intact_count = 0;
+        for index in 0..100 {
+            match try_get(&client, &format!("row-{index}")).await {
+                Ok(value) => intact_count += usize::from(value.unwrap() == "a".repeat(10_000)),
+                result => drop(assert_refused(result, ErrorCode::DataCorrupted)),
+            }
+        }
+        assert!(intact_count > 50, "{name}: {intact_count} rows are intact");
+    }
+}
+
 /// `journal/bugs/missing-segment-restores-nothing.md` describes this open bug.
 #[tokio::test]
 #[should_panic(expected = "nothing is restored")]
-async fn a_backup_that_lacks_its_first_segment_restores_the_rows_of_the_others() {
+async fn a_backup_that_lacks_its_first_segment_and_its_index_restores_the_rows_of_the_others() {
     let mut fixture = Fixture::start_with_backup().await;
     fs::remove_file(find_bytes(&fixture.backup_directory, "segment", "live-value").0).unwrap();
+    fs::remove_dir_all(fixture.backup_directory.join("index")).unwrap();
     assert_eq!(fixture.restore("restored", &["--accept-data-loss"]).exit_code, Some(8));
     assert!(fixture.node.process.data_directory.join("log/manifest").exists(), "nothing is restored");
 }

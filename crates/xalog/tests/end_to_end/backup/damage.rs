@@ -201,7 +201,7 @@ async fn a_backup_whose_last_segment_is_short_restores_its_earlier_records_and_n
 }
 
 #[tokio::test]
-async fn a_backup_that_lacks_its_first_segment_is_salvaged_instead_of_restored() {
+async fn a_backup_that_lacks_its_first_segment_is_salvaged() {
     let mut fixture = Fixture::start_with_backup().await;
     let (segment_path, _) = find_bytes(&fixture.backup_directory, "segment", "live-value");
     let lost_text = String::from_utf8_lossy(&fs::read(&segment_path).unwrap()).into_owned();

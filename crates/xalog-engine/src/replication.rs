@@ -19,7 +19,7 @@ use crate::{
     engine::Engine,
     error::{Failure, StoreError},
     format::records::LogRecord,
-    space::RESERVED_INODE_COUNT,
+    space::{RESERVED_INODE_COUNT, compute_cleaning_margin},
     store_view::StoreView,
     tuning::MONITOR_IDLE_INTERVAL,
     xa::{commit_hold::CommitHold, update::append_record},
@@ -114,6 +114,13 @@ impl StoreView<'_> {
             }
             None => !self.options.has_followers,
         }
+    }
+
+    /// [`Self::acquire_cleaning_permit`] does not count the output of the passes that are running.
+    pub(crate) fn permits_concurrent_passes(&self) -> bool {
+        self.log.get_replicator().is_none_or(|replicator| {
+            replicator.covers_output(&self.log.get_manifest(), compute_cleaning_margin(self.log))
+        })
     }
 
     /// Waits until the followers have room for the output of one more pass, and returns the result of

@@ -102,6 +102,11 @@ pub trait Replicator: Send + Sync {
     fn has_members(&self) -> bool;
     /// Whether the copies have room for more of the cleaner's output than `manifest` lists.
     fn permits_cleaning(&self, manifest: &Manifest) -> bool;
+    /// False if a write quorum needs a copy that must reserve space for the cleaner's output, and has not done so for
+    /// `byte_count` more.
+    fn covers_output(&self, _manifest: &Manifest, _byte_count: u64) -> bool {
+        true
+    }
     /// The space of the counting copy that has the most, if that is known, for a store of `manifest` and `index_size`.
     fn estimate_space(&self, _manifest: &Manifest, _index_size: IndexSize) -> Option<ReplicaSpace> {
         None

@@ -62,6 +62,13 @@ impl Replicator for LogHook {
         self.state.lock().permits_cleaning(manifest)
     }
 
+    fn covers_output(&self, manifest: &Manifest, byte_count: u64) -> bool {
+        self.state.lock().is_write_quorum(|follower| {
+            follower.can_confirm()
+                && follower.cleaning_budget.is_some_and(|budget| budget.covers_output(manifest, byte_count))
+        })
+    }
+
     fn estimate_space(&self, manifest: &Manifest, index_size: IndexSize) -> Option<ReplicaSpace> {
         let spaces = self.state.lock().list_voter_spaces();
         spaces.estimate_least_space(manifest, index_size)

@@ -23,6 +23,8 @@ const INODE_REPORT_TOLERANCE: u64 = RESERVED_INODE_COUNT / 8;
 pub struct SpaceGuard {
     /// The `available_inode_count` of the last report, or 0 once the leader has been told that it is outdated.
     reported_inode_count: AtomicU64,
+    /// The available bytes below which the last report is misleading, or 0 once the leader has been told.
+    min_reported_bytes: AtomicU64,
     /// The number of the head segment in which the last file set ends.
     file_set_head_number: AtomicU64,
 }
@@ -36,6 +38,7 @@ impl SpaceGuard {
         let batch = checkpoint_batch.or(replica.get_tip().map(|tip| tip.last_batch));
         Self {
             reported_inode_count: AtomicU64::new(0),
+            min_reported_bytes: AtomicU64::new(0),
             file_set_head_number: batch.map_or(0, |batch| batch.segment.get_number()).into(),
         }
     }
@@ -66,6 +69,8 @@ impl SpaceGuard {
         }
         if let (Response::Space(report), _) = &reply {
             self.reported_inode_count.store(report.available_inode_count, Ordering::Relaxed);
+            let min_bytes = (report.available_bytes / 2).min(2 * report.reserve_length);
+            self.min_reported_bytes.store(min_bytes, Ordering::Relaxed);
         }
         Ok(reply)
     }
@@ -104,6 +109,16 @@ impl SpaceGuard {
             numbers.filter_map(|number| manifest.segments.get(&SegmentId::from_head_number(number)));
         let appended_bytes: u64 = lengths.map(|length| u64::from(*length)).sum();
         let available_bytes = replica.measure_available_bytes()?;
+        // As for inodes: the leader could use the whole reserve before the next report.
+        let is_outdated = |min_bytes| (available_bytes < min_bytes).then_some(0);
+        if appended_bytes <= available_bytes
+            && self.min_reported_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, is_outdated).is_ok()
+        {
+            fail!(
+                Refused,
+                "the free space of its volume has fallen to {available_bytes} bytes since its last report"
+            );
+        }
         if appended_bytes > available_bytes {
             fail!(
                 FileSetNeeded,

@@ -13,8 +13,11 @@ use xalog_log::{IndexSize, Manifest, ReplicaSpace, SegmentId};
 use crate::{
     replicator::{FollowerState, ReplicatorState},
     space_report::SpaceReport,
-    tuning::FREE_BYTES_PER_OUTPUT_BYTE,
+    tuning::{FREE_BYTES_PER_OUTPUT_BYTE, MIN_OUTPUT_RESERVE_LIMIT},
 };
+
+/// The rest of a follower's reserved inodes is for tables, head segments and the installation.
+const MAX_RESERVED_OUTPUT_COUNT: usize = RESERVED_INODE_COUNT as usize / 4;
 
 /// How much the cleaner may write after the last file set that a follower installed. The follower must
 /// stage all of it before the next file set frees anything.
@@ -22,14 +25,24 @@ use crate::{
 pub struct CleaningBudget {
     first_unsent_segment: SegmentId,
     byte_limit: u64,
+    /// Set if the follower's reserve must cover the output.
+    reserved_bytes: Option<u64>,
 }
 
 impl CleaningBudget {
-    /// `next_sealed_number` is that of the installed manifest.
-    pub fn new(next_sealed_number: u64, available_bytes: u64) -> Self {
+    /// `next_sealed_number` is that of the installed manifest, and `reserve_length` that of the usual reserve.
+    pub fn new(
+        next_sealed_number: u64,
+        available_bytes: u64,
+        reserve_length: u64,
+        reserved_bytes: Option<u64>,
+    ) -> Self {
+        let covered_bytes =
+            reserved_bytes.map_or(u64::MAX, |bytes| bytes + reserve_length / FREE_BYTES_PER_OUTPUT_BYTE);
         Self {
             first_unsent_segment: SegmentId::from_sealed_number(next_sealed_number),
-            byte_limit: available_bytes / FREE_BYTES_PER_OUTPUT_BYTE,
+            byte_limit: (available_bytes / FREE_BYTES_PER_OUTPUT_BYTE).min(covered_bytes),
+            reserved_bytes,
         }
     }
 
@@ -37,14 +50,32 @@ impl CleaningBudget {
         sealed_segment < self.first_unsent_segment
     }
 
+    /// What the follower sets aside for the output, beyond the usual reserve.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.reserved_bytes.unwrap_or(0)
+    }
+
+    /// See [`xalog_log::Replicator::covers_output`].
+    pub fn covers_output(&self, manifest: &Manifest, byte_count: u64) -> bool {
+        self.reserved_bytes.is_none_or(|reserved_bytes| {
+            list_output_lengths(manifest, self.first_unsent_segment).sum::<u64>() + byte_count
+                <= reserved_bytes
+        })
+    }
+
     /// False while the follower has all output, however small the limit, so cleaning always continues.
     pub fn is_exceeded(&self, manifest: &Manifest) -> bool {
-        let next_output = SegmentId::from_sealed_number(manifest.next_sealed_number);
-        let later_segments = (manifest.segments.range(self.first_unsent_segment..))
-            .take_while(|(segment, _)| **segment < next_output);
-        let unsent_segments = later_segments.filter(|(segment, _)| !segment.is_head());
-        unsent_segments.map(|(_, length)| u64::from(*length)).sum::<u64>() > self.byte_limit
+        let lengths = list_output_lengths(manifest, self.first_unsent_segment);
+        lengths.clone().sum::<u64>() > self.byte_limit
+            || (self.reserved_bytes.is_some() && lengths.count() > MAX_RESERVED_OUTPUT_COUNT)
     }
+}
+
+fn list_output_lengths(manifest: &Manifest, first_segment: SegmentId) -> impl Iterator<Item = u64> + Clone {
+    let next_output = SegmentId::from_sealed_number(manifest.next_sealed_number);
+    let later_segments =
+        manifest.segments.range(first_segment..).take_while(move |(segment, _)| **segment < next_output);
+    later_segments.filter(|(segment, _)| !segment.is_head()).map(|(_, length)| u64::from(*length))
 }
 
 /// A copy of what the leader knows, so that an estimate holds no lock that the writer needs.
@@ -125,6 +156,36 @@ impl ReplicatorState {
         };
         let followers = self.list_voters().filter(keeps_up);
         followers.filter_map(|follower| Some((follower.id, follower.space_report.clone()?))).collect()
+    }
+
+    /// Returns the [`CleaningBudget::get_reserved_bytes`] that follow a file set with `next_sealed_number`, or `None` if the
+    /// others are a write quorum. Otherwise the follower cannot discard its copy, and so must be able to stage the output
+    /// even if other files fill its volume. The usual reserve, of `reserve_length`, covers little more than one pass.
+    pub fn plan_output_reserve(
+        &self,
+        address: &str,
+        manifest: &Manifest,
+        next_sealed_number: u64,
+        reserve_length: u64,
+    ) -> Option<u64> {
+        let follower = self.followers.get(address)?;
+        if self.is_write_quorum(|other| other.id != follower.id && other.can_confirm()) {
+            return None;
+        }
+        let available_bytes = follower.space_report.as_ref().map_or(0, |report| report.available_bytes);
+        let max_bytes = (available_bytes / FREE_BYTES_PER_OUTPUT_BYTE)
+            .min(MIN_OUTPUT_RESERVE_LIMIT.max(2 * reserve_length));
+        // It decays while the cleaner is idle, because other programs cannot use it.
+        let next_output = SegmentId::from_sealed_number(manifest.next_sealed_number);
+        let planned_bytes = follower.cleaning_budget.map_or(0, |budget| {
+            if budget.first_unsent_segment < next_output {
+                max_bytes
+            } else {
+                budget.get_reserved_bytes() / 2
+            }
+        });
+        let unsent_lengths = list_output_lengths(manifest, SegmentId::from_sealed_number(next_sealed_number));
+        Some(planned_bytes.max(unsent_lengths.sum()))
     }
 
     /// The cleaner waits for a write quorum, so that quorum's copies can always be updated without being discarded.

@@ -6,7 +6,19 @@ use std::sync::Arc;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use xalog_engine::SpaceDemand;
-use xalog_log::{IndexSize, Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId, SegmentLengths};
+use xalog_log::{
+    IndexSize, Manifest, ReplicaSpace, SPARE_SEGMENT_COUNT, SegmentId, SegmentLengths, batch::BLOCK_SIZE,
+};
+
+/// Bounds a file's entries in `log/install` and in the manifest.
+const METADATA_BYTES_PER_FILE: u64 = 160;
+/// Those two files and the checkpoint take whole blocks.
+const METADATA_ROUNDING_BYTES: u64 = 4 * BLOCK_SIZE as u64;
+
+/// What a follower writes to install a file set of `file_count` files. A leader needs no such space.
+pub fn estimate_installation_bytes(file_count: usize) -> u64 {
+    METADATA_ROUNDING_BYTES + METADATA_BYTES_PER_FILE * file_count as u64
+}
 
 #[derive(Clone, Debug)]
 pub struct SpaceReport {
@@ -126,12 +138,13 @@ impl SpaceReport {
         // The follower does not know of the outputs that it lacks, so its own spare segments may take their room.
         let lacks_output = missing_segments.iter().any(|(segment, _)| !segment.is_head());
         let transient_count = unlisted_count + u64::from(lacks_output) * SPARE_SEGMENT_COUNT;
+        let available_bytes =
+            self.available_bytes.saturating_sub(estimate_installation_bytes(manifest.segments.len()));
         ReplicaSpace {
-            usable_bytes: self
-                .available_bytes
+            usable_bytes: available_bytes
                 .saturating_sub(missing_bytes + transient_count * head_length)
                 .min(index_volume_bytes),
-            eventual_bytes: (self.available_bytes + removed_bytes)
+            eventual_bytes: (available_bytes + removed_bytes)
                 .saturating_sub(missing_bytes)
                 .min(index_volume_bytes),
             usable_inode_count: self.available_inode_count.saturating_sub(missing_count + transient_count),
@@ -156,7 +169,7 @@ mod tests {
         let mut manifest = Manifest { next_head_number: 2, ..Manifest::new(StoreId([0; 16])) };
         manifest.segments.extend([(head(0), 100), (head(1), 100)]);
         let report = SpaceReport {
-            available_bytes: 10_000,
+            available_bytes: 10_000 + estimate_installation_bytes(2),
             index_available_bytes: 10_000,
             available_inode_count: 50,
             reserve_length: 0,
@@ -173,7 +186,7 @@ mod tests {
         };
         assert_eq!(estimate_space(&manifest), (10_000, 50));
         manifest.segments.insert(output, 30);
-        assert_eq!(estimate_space(&manifest), (9_970, 49));
+        assert_eq!(estimate_space(&manifest), (9_970 - METADATA_BYTES_PER_FILE, 49));
         manifest.segments.remove(&head(0));
         assert_eq!(estimate_space(&manifest), (10_070, 50));
         manifest.segments.insert(head(1), 105);

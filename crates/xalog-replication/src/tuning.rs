@@ -59,6 +59,9 @@ pub const TARGET_CHUNK_COUNT: u64 = 512;
 /// The cleaner's output may take one byte in this many of a follower's free space. An only follower's batches may take half
 /// (see `space_guard`), and the rest is for the passes in progress, new head segments and the index.
 pub const FREE_BYTES_PER_OUTPUT_BYTE: u64 = 8;
+/// A follower that every commit needs reserves that space, up to twice the usual reserve or this, whichever is more. It
+/// bounds the cleaner's output for each file set.
+pub const MIN_OUTPUT_RESERVE_LIMIT: u64 = 64 << 20;
 /// A backup that reads nothing for this long loses its file set.
 pub const LEASE_DURATION: Duration = Duration::from_secs(60);
 /// Bounds the time for which a fleet backup that has crashed delays commits.

@@ -177,7 +177,7 @@ impl Cleaner {
             let result = match self.plan_work(store, checkpointer, mode, volume.transpose()?, !has_swept) {
                 None => Ok(has_swept),
                 Some(Work::Pass(plan)) => {
-                    drop(planning_guard);
+                    let _planning_guard = (!store.permits_concurrent_passes()).then_some(planning_guard);
                     self.run_pass(store, checkpointer, &plan).await.map(|()| true)
                 }
                 Some(Work::Sweep(plan)) => match self.run_sweep(store, checkpointer, &plan).await {

@@ -6,20 +6,16 @@
 use std::{collections::BTreeSet, path::Path};
 
 use xalog_engine::{RESERVED_INODE_COUNT, ownership::is_table_file_name, replication::ReserveTarget};
-use xalog_log::{IoAction, IoContext, LogError, LogTip, SegmentId, batch::BLOCK_SIZE};
+use xalog_log::{IoAction, IoContext, LogError, LogTip, SegmentId};
 
 use super::{Content, Damage, Replica};
 use crate::{
     error::{ReplicationError, Result, fail},
     file_set::FileEntry,
-    space_report::{ReportedSegments, SpaceReport},
+    space_report::{ReportedSegments, SpaceReport, estimate_installation_bytes},
     state::{ReplicaState, Role},
 };
 
-/// Bounds a file's entries in `log/install` and in the manifest.
-const METADATA_BYTES_PER_FILE: u64 = 160;
-/// Those two files and the checkpoint take whole blocks.
-const METADATA_ROUNDING_BYTES: u64 = 4 * BLOCK_SIZE as u64;
 /// A file system takes at most one byte in this many for the block maps of new files.
 const BLOCK_MAP_RATIO: u64 = 256;
 
@@ -227,8 +223,7 @@ impl Replica {
         let own_manifest = self.get_manifest().filter(|_| file_set.is_incremental);
         let file_count =
             file_set.all_files.len() + own_manifest.map_or(0, |manifest| manifest.segments.len());
-        let metadata_bytes = METADATA_ROUNDING_BYTES + METADATA_BYTES_PER_FILE * file_count as u64;
-        let required_bytes = add_block_map_bytes(byte_count) + metadata_bytes;
+        let required_bytes = add_block_map_bytes(byte_count) + estimate_installation_bytes(file_count);
         if self.measure_free_bytes(&self.files.log_directory)? >= required_bytes {
             return Ok(());
         }

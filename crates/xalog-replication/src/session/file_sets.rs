@@ -12,6 +12,7 @@ use crate::{
     file_set::{FileEntry, InstalledSegments},
     protocol::Link,
     space_policy::CleaningBudget,
+    space_report::estimate_installation_bytes,
     transfer::{Pace, Transfer, TransferProgress},
     tuning::{CHECKPOINT_INTERVAL, SESSION_RETRY_DELAY},
 };
@@ -52,17 +53,22 @@ impl Session<'_> {
 
     /// A follower without a report can still confirm batches. Its next file set names the cause of the failure.
     pub(super) async fn refresh_space_report(&self, link: &Link) {
-        if let Err(error) = self.reserve_space(link).await {
+        let budget = self.inspect(|follower| follower.cleaning_budget);
+        if let Err(error) =
+            self.reserve_space(link, budget.map_or(0, |budget| budget.get_reserved_bytes())).await
+        {
             tracing::debug!(address = self.address, %error, "a follower has not reported its space");
         }
     }
 
-    /// Returns the follower's available bytes.
-    async fn reserve_space(&self, link: &Link) -> Result<u64> {
+    /// Returns the follower's available bytes. `output_bytes` enlarges its reserve.
+    async fn reserve_space(&self, link: &Link, output_bytes: u64) -> Result<u64> {
+        let mut reserve = self.replicator.engine.get_follower_reserve();
+        let segment_count = self.replicator.engine.get_log().get_manifest().segments.len();
+        reserve.length += output_bytes + estimate_installation_bytes(segment_count);
         let last_report = self.inspect(|follower| follower.space_report.clone());
         let known_digest = last_report.as_ref().map_or(0, |report| report.segments_digest);
-        let mut report =
-            link.reserve_space(self.replicator.engine.get_follower_reserve(), known_digest).await?;
+        let mut report = link.reserve_space(reserve, known_digest).await?;
         if let Some(last_report) = last_report.filter(|_| report.segments_digest == known_digest) {
             report.segments = last_report.segments.clone();
         }
@@ -72,7 +78,17 @@ impl Session<'_> {
     }
 
     pub(super) async fn renew_cleaning_budget(&self, link: &Link, next_sealed_number: u64) -> Result<()> {
-        let budget = CleaningBudget::new(next_sealed_number, self.reserve_space(link).await?);
+        let engine = &self.replicator.engine;
+        let (manifest, reserve_length) =
+            (engine.get_log().get_manifest(), engine.get_follower_reserve().length);
+        let reserved_bytes = self.replicator.state.lock().plan_output_reserve(
+            self.address,
+            &manifest,
+            next_sealed_number,
+            reserve_length,
+        );
+        let available_bytes = self.reserve_space(link, reserved_bytes.unwrap_or(0)).await?;
+        let budget = CleaningBudget::new(next_sealed_number, available_bytes, reserve_length, reserved_bytes);
         self.update(|follower| (follower.cleaning_budget, follower.checkpoint_error) = (Some(budget), None));
         Ok(())
     }

@@ -406,6 +406,16 @@ fn a_follower_is_not_safe_to_stop_while_the_other_is_full() {
     });
 }
 
+/// An open bug: see `journal/bugs/space-monitor-causes-refusals.md`.
+#[test]
+#[should_panic(expected = "StorageFull")]
+fn values_that_fit_on_the_only_follower_are_accepted_within_one_interval_of_the_monitor() {
+    build_runtime().block_on(async {
+        // `start_fragmented_store` writes as many rows, with pauses.
+        Setup::start(1, CAPACITY).await.write_rows(0..count_rows(72), Some(1)).await;
+    });
+}
+
 #[test]
 fn values_are_accepted_while_one_of_two_followers_has_room() {
     for large_index in 0..2 {
@@ -522,6 +532,8 @@ fn rows_can_be_deleted_after_another_process_has_filled_the_only_follower() {
 fn check_deletes_after_fill_during_late_file_set(cleans_log: bool, fill_delay: Duration) {
     build_runtime().block_on(async {
         let (mut setup, row_count) = (Setup::start(1, 100 * CAPACITY).await, count_rows(60));
+        // The reserves shrink from their initial size to what the store needs.
+        sleep(Duration::from_secs(120)).await;
         setup.write_rows(0..row_count, Some(1)).await;
         setup.write_rows((0..row_count).step_by(4), None).await;
         setup.network.lock().file_delay = Duration::from_secs(1);
@@ -539,16 +551,18 @@ fn check_deletes_after_fill_during_late_file_set(cleans_log: bool, fill_delay: D
     });
 }
 
-/// An open bug: see `journal/bugs/filled-mirror-cannot-take-cleaner-output.md`.
 #[test]
-#[should_panic(expected = "a commit hangs")]
 fn rows_can_be_deleted_after_the_only_follower_is_filled_while_the_cleaner_is_ahead() {
-    check_deletes_after_fill_during_late_file_set(true, Duration::from_millis(1600));
+    for delay_ms in (0..30_000).step_by(800) {
+        eprintln!("the fill follows after {delay_ms} ms");
+        check_deletes_after_fill_during_late_file_set(true, Duration::from_millis(delay_ms));
+    }
 }
 
 #[test]
 fn rows_can_be_deleted_after_the_only_follower_is_filled_directly_after_writes() {
     for delay_ms in (0..1500).step_by(50) {
+        eprintln!("the fill follows after {delay_ms} ms");
         check_deletes_after_fill_during_late_file_set(false, Duration::from_millis(delay_ms));
     }
 }
@@ -859,10 +873,15 @@ fn the_only_follower_keeps_inodes_for_a_file_set_if_the_leader_opens_hundreds_of
     });
 }
 
-/// An open bug: see `journal/bugs/only-mirror-still-runs-out-of-inodes.md`.
 #[test]
-#[should_panic(expected = "free inodes, but a file set needs")]
 fn the_only_follower_installs_a_file_set_that_has_more_new_files_than_its_reserve_has_inodes() {
+    for delay_s in [1, 10, 15, 20, 30, 60] {
+        check_cleaning_beside_inode_exhaustion(Duration::from_secs(delay_s));
+    }
+}
+
+/// Other files take every free inode of the only follower `delay` after a cleaning has begun.
+fn check_cleaning_beside_inode_exhaustion(delay: Duration) {
     build_runtime().block_on(async {
         let mut setup = start_with_inode_reserve().await;
         setup.write_rows(0..1000, Some(1)).await;
@@ -870,7 +889,7 @@ fn the_only_follower_installs_a_file_set_that_has_more_new_files_than_its_reserv
         setup.wait_for_follower().await;
         setup.network.lock().file_delay = Duration::from_secs(2);
         let take_inodes = async {
-            sleep(Duration::from_secs(1)).await;
+            sleep(delay).await;
             let disk = &setup.follower_disks[0];
             disk.set_max_file_count(disk.list_files("/").len() as u64);
             setup.network.lock().file_delay = Duration::ZERO;

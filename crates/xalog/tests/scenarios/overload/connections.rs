@@ -83,6 +83,36 @@ async fn a_full_window_of_decisions_in_separate_frames_is_answered() {
     assert_eq!(rollback_count, DECISION_COUNT);
 }
 
+/// Frames of one byte exhaust the budget with three streams, where whole decisions need about 75. An open bug: see
+/// `journal/bugs/decision-burst-of-paused-streams.md`.
+#[tokio::test]
+#[should_panic(expected = "the node has closed the connection")]
+async fn full_windows_of_small_frames_on_several_paused_streams_leave_their_connection_open() {
+    const FRAME_COUNT: usize = 2_000_000;
+    const CLOSURE_MESSAGE: &str = "the node has closed the connection";
+    let node = TestNode::start();
+    try_put(&node.create_client(), "~large", vec![7; 4 * MIB]).await.unwrap();
+    let connection = RawConnection::open(&node).await;
+    let xid = Some(create_xid("branch"));
+    let decision = encode_request(Request::Rollback(RollbackRequest { xid, ..Default::default() }));
+    let mut streams = Vec::new();
+    for _ in 0..3 {
+        streams.push(RawStream::open_paused(&connection).await);
+    }
+    for RawStream { sender, .. } in &mut streams {
+        for index in 0..FRAME_COUNT {
+            let offset = index % decision.len();
+            sender.send_data(decision.slice(offset..=offset), false).expect(CLOSURE_MESSAGE);
+            // There is capacity once most frames are written.
+            sender.reserve_capacity(1);
+            while sender.capacity() == 0 {
+                let capacity = poll_fn(|context| sender.poll_capacity(context)).await;
+                capacity.and_then(Result::ok).expect(CLOSURE_MESSAGE);
+            }
+        }
+    }
+}
+
 #[tokio::test]
 async fn calls_that_are_cancelled_while_the_node_is_paused_leave_their_connection_open() {
     let node = TestNode::start();

@@ -4,7 +4,7 @@ Status: open
 Rank: 3
 Scripts: followup/failure-beside-slow-follower-refuses-writes
 
-**Found by:** a model tester, on real processes. No fix has been tried.
+**Found by:** a model tester, on real processes.
 
 **Severity:** outage of writes, until the failed member returns or an operator acts.
 
@@ -18,11 +18,19 @@ Scripts: followup/failure-beside-slow-follower-refuses-writes
 
 **Runs:** 3 of 3; 0 of 3 without the slow link (`--control`).
 
-**Cause:** `permits_cleaning` (`crates/xalog-replication/src/space_policy.rs:132`) follows only the best quorum. The lagging follower's file set then needs a discard, which `permits_discard` (`:154`) refuses once the store depends on it. `estimate_space` (`space_report.rs:79`) subtracts that file set, so it has no space.
+**Cause:** `permits_cleaning` follows only the best quorum. The lagging follower's file set then needs a discard, which `permits_discard` refuses once the store depends on it. `estimate_space` subtracts that file set, so it has no space.
 
-**Suggested fix:** limit writes by the follower's real free space while no file set can fit, and let it install the cleaner's output in parts.
+**Tried:** limiting writes by the follower's real free space while its missing output does not fit. In simulation, overwrites were then accepted until a commit hung: only a file set frees the follower's space, so it refused batches. That stops decisions too, which is worse than the refusal, and was not kept.
 
-**Test:** [`reproductions/followup/failure-beside-slow-follower-refuses-writes`](../../reproductions/followup/failure-beside-slow-follower-refuses-writes/run), which is expected to fail.
+**Rejected:**
+
+- Discarding the follower's copy, because acknowledged records would be on one disk only.
+- Making the cleaner wait for every voter, because a minority would slow the majority.
+- Discarding a lagging copy before its output stops fitting, because the group would have fewer complete copies more often.
+
+**Not built:** installing the output in parts. Each part needs a manifest that the leader once had, and whose outputs it may have cleaned again since.
+
+**Test:** [`reproductions/followup/failure-beside-slow-follower-refuses-writes`](../../reproductions/followup/failure-beside-slow-follower-refuses-writes/run), and `rows_can_be_overwritten_after_a_follower_fails_beside_one_that_lacks_the_output_of_the_cleaner` in `crates/xalog-simulation/tests/simulation/followers/space.rs`. Both are expected to fail.
 
 The promises:
 

@@ -1,21 +1,19 @@
-# A store stops after its only mirror's volume is filled once during cleaning
+# A store stopped after its only follower's volume was filled once during cleaning
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: core15/filled-mirror-cannot-take-cleaner-output
 
-- **Found by:** a model tester, in 3 of 3 runs with `xalog clean`. A plain overwrite load showed it with segments of 256 KiB and 1 MiB, and not with 4 MiB.
-- **Symptom:** Another file takes the free space of the only mirror's volume once, while that mirror lacks more cleaner output than its reserve holds. It refuses every snapshot, and also batches once they have used half of the reserve. Reads and decisions then time out until space is freed. Nothing is lost.
-- **Cause:** `CleaningBudget` lets the cleaner be ahead by an eighth of the mirror's last reported free space, but the reserve covers one pass. A snapshot stages every output before it frees a victim, and `SpaceGuard::check_space` refuses batches in favour of a snapshot that cannot fit.
-- **A second case, only simulated:** With segments of 32 KiB, a fill directly after writes leaves deletes refused for good, even without `xalog clean`. The mirror has 12 KB left, and its snapshot needs 27 KB. The cause was not established. The node's cleaning floor omits the metadata that `ensure_log_space` requires, which is 16 KiB and 160 bytes for each file.
-- **Test:** `rows_can_be_deleted_after_the_only_follower_is_filled_while_the_cleaner_is_ahead` and `rows_can_be_deleted_after_the_only_follower_is_filled_directly_after_writes` in `crates/xalog-simulation/tests/simulation/followers/space.rs`. The first is expected to fail, now on a group of two. The second passes there, although nothing was fixed.
+- **Found by:** a model tester, in 3 of 3 runs with `xalog clean`, on a node with one mirror.
+- **Symptom:** Another file took the free space of the only follower's volume while it lacked more cleaner output than its reserve held. It refused every file set, and then batches. Reads and decisions timed out until space was freed. Nothing was lost.
+- **Cause:** The cleaner could be ahead by an eighth of the follower's reported free space, but the reserve covered one pass. A file set stages every output before it frees a victim.
+- **Fix:** A follower without which there is no write quorum adds the cleaner's budget to its reserve, before the leader grants that budget. It is an eighth of the free space, up to 64 MiB or twice the usual reserve, whichever is more, and at most 16 files. It halves with each file set that has no new output. Passes run one at a time unless it covers four more segments. The follower also [reports a sudden loss of space](deletes-refused-after-follower-filled.md).
+- **Cost:** In a group of two, or of three with a member down, other programs have that much less space during cleaning. A cleaning starts with one pass and a file set, and on a small volume its passes do not overlap. The effect on sustained writes was not measured.
+- **Test:** `rows_can_be_deleted_after_the_only_follower_is_filled_while_the_cleaner_is_ahead` in `crates/xalog-simulation/tests/simulation/followers/space.rs`, which fills the volume at 38 different times. The tester's script no longer exists, so the fill was not repeated on real processes.
 
-## The attempt
+A follower that lags before the store comes to depend on it is [another bug](failure-beside-slow-follower-refuses-writes.md).
 
-The budget of an only mirror was limited to an eighth of its reserve. On real processes the cleaner was then 3.6 MB ahead of a paused mirror, and every delete, commit and read succeeded after the fill, in one run. It was not kept:
+## What failed
 
-- Deletes still ended in 3 of 6 simulated cases, one of which is the second case above. With a quarter of the reserve, a commit hung again.
-- The cleaner of every store with one mirror waits for a snapshot after about each pass, however much space is free. `xalog clean` of 200 MB in 4 MiB segments took 9.2 and 9.4 s instead of 1.9 and 2.1 s, with a development build on a loaded machine. The effect on sustained writes was not measured.
-- `the_only_follower_keeps_its_copy_when_another_process_fills_its_volume` no longer reached the refused snapshot that it checks.
-
-Not built: a reserve as large as the budget takes an eighth of the mirror's free space. Accepting batches while no snapshot can fit would only delay the stop.
+- **A budget of an eighth of the usual reserve.** `xalog clean` of 200 MB in 4 MiB segments took 9.3 s instead of 2 s, and deletes still ended in 3 of 6 simulated cases.
+- **No budget until the follower has reserved one.** One small output then stopped the removal of dead segments behind a late file set.
+- **Reserving the budget alone.** Three concurrent passes each got a permit before any had an output.

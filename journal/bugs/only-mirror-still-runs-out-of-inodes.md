@@ -27,11 +27,14 @@ On real volumes with 64 KiB segments, 600 rows were overwritten for 10 s and the
 
 The tests are `a_delayed_release_of_inodes_does_not_consume_the_reserve` and `a_follower_that_uses_its_reserved_inodes_is_complete_after_each_power_loss` in `followers/space.rs`. A model tester found no lost row in 411 power losses on real volumes, 158 of them between the renaming and its sync.
 
+## A file set with more new files than reserved inodes
+
+It waited for the operator. [The cleaner's budget](filled-mirror-cannot-take-cleaner-output.md) for such a follower now ends after 16 outputs. `the_only_follower_installs_a_file_set_that_has_more_new_files_than_its_reserve_has_inodes` takes the inodes at six different times.
+
 ## What remains
 
 Each has an expected failure in `followers/space.rs`.
 
 - **The inode of a deleted file is free until the reserve is refilled.** On ext4 the refill usually won that race. XFS frees the inode later, and the other process took it. `rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_the_only_follower` shows the effect. Renaming each deleted or replaced file into the reserve and truncating it was built, and passed 3 of 3 runs on each file system. It was not kept: a deletion preserves a small file for a reader that has it open, whereas that reader could now get the bytes of the next file that uses the inode. No run showed that.
 - **Several hundred segments a second** use up the reserve, because the node applies a report only every 100 ms, and the snapshot then needs every segment that the node has written meanwhile. In simulation, 32 concurrent writers of one segment each left 25 reserved inodes, and 50 or more stopped the store. The test is `the_only_follower_keeps_inodes_for_a_snapshot_if_the_leader_opens_hundreds_of_segments_a_second`. No fix was built.
-- **A snapshot with more new files than the mirror has inodes** waits for the operator. This is [the cleaner's lead](filled-mirror-cannot-take-cleaner-output.md) counted in files, and limiting that lead lost there. The test is `the_only_follower_installs_a_snapshot_that_has_more_new_files_than_its_reserve_has_inodes`. No fix was built.
 - **A mirror exits if it loses its last inode during an installation.** That now needs a reserve that is already nearly empty. No fix was built: by reading, a `manifest.tmp` that is created before the commit can be consumed by the allocation of a spare segment, and a wait after the commit holds the lock that votes need. The test is `a_follower_that_loses_its_last_inode_during_an_installation_keeps_running`.

@@ -77,12 +77,13 @@ fn idle_leader_restarts_after_a_shutdown_beside_either_voter_with_a_stalled_disk
     }
 }
 
-/// An open bug: see `journal/bugs/young-successor-rebuilds-index.md`.
 #[test]
-#[should_panic(expected = "the successor has rebuilt its index")]
 fn successor_rebuilds_no_index_directly_after_the_first_checkpoint() {
     run_schedule(async |mut fixture| {
         fixture.commit_on_leader("before").await;
+        // Stands for the second that may pass until the next file set.
+        fixture.network.0.lock().is_call_lost =
+            |_, request| matches!(request, Request::ListMissingFiles { .. });
         fixture.leader_engine.write_checkpoint().await.unwrap();
         fixture.processes[LEADER_INDEX].member.prepare_shutdown().await;
         let successor = fixture.later_leaderships.select_next_some().await;

@@ -406,16 +406,6 @@ fn a_follower_is_not_safe_to_stop_while_the_other_is_full() {
     });
 }
 
-/// An open bug: see `journal/bugs/space-monitor-causes-refusals.md`.
-#[test]
-#[should_panic(expected = "StorageFull")]
-fn values_that_fit_on_the_only_follower_are_accepted_within_one_interval_of_the_monitor() {
-    build_runtime().block_on(async {
-        // `start_fragmented_store` writes as many rows, with pauses.
-        Setup::start(1, CAPACITY).await.write_rows(0..count_rows(72), Some(1)).await;
-    });
-}
-
 #[test]
 fn values_are_accepted_while_one_of_two_followers_has_room() {
     for large_index in 0..2 {

@@ -1,105 +1,111 @@
-//! Keeps a process from using another directory that has taken the path of one that it has locked.
+//! Keeps a process from using another directory that has taken the path of one of its own.
 //!
 //! A lock belongs to an inode, but files are named by their paths. After `mv data old; mv new data`, the process would
 //! otherwise write its manifest into `new`, whose next start then deletes the segments that it does not list.
 
 use std::{
     any::Any,
+    collections::BTreeMap,
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock},
 };
 
 use parking_lot::RwLock;
 
 use crate::file_system::{File, FileSystem, MissedRead, OsFileSystem};
 
-struct LockedDirectory {
-    path: PathBuf,
-    /// The device and the inode. The lock's descriptor prevents their reuse.
-    file_id: (u64, u64),
-}
+/// The device and the inode.
+type FileId = (u64, u64);
 
-fn read_file_id(path: &Path) -> io::Result<(u64, u64)> {
+fn read_file_id(path: &Path) -> io::Result<FileId> {
     fs::metadata(path).map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
-/// The operating system's file system, for the files of one store or decision log. Opening, listing or changing
-/// a path fails while a directory that it has locked is no longer at its own path.
+/// The operating system's file system, for the files of one store or decision log. Once it finds that a directory
+/// which it has locked or listed is no longer at its path, it opens, lists and changes no path any more.
 #[derive(Default)]
-pub struct LockCheckingFileSystem(RwLock<Vec<Weak<LockedDirectory>>>);
+pub struct LockCheckingFileSystem {
+    directories: RwLock<BTreeMap<PathBuf, FileId>>,
+    /// Permanent, because a caller may take the error for damage, and try to repair the other directory.
+    replaced_path: OnceLock<PathBuf>,
+}
 
 impl LockCheckingFileSystem {
-    fn check_locks(&self) -> io::Result<OsFileSystem> {
-        for directory in self.0.read().iter().filter_map(Weak::upgrade) {
-            match read_file_id(&directory.path) {
-                Ok(file_id) if file_id == directory.file_id => {}
+    /// Checks only the directories that contain `path`, so that a stalled volume delays no other.
+    fn check_path(&self, path: &Path) -> io::Result<OsFileSystem> {
+        for ancestor in path.ancestors() {
+            let Some(expected_id) = self.directories.read().get(ancestor).copied() else { continue };
+            match read_file_id(ancestor) {
+                Ok(file_id) if file_id == expected_id => {}
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                // Not `NotFound`, which callers take for the absence of their file.
-                _ => {
-                    let path = &directory.path;
-                    return Err(io::Error::other(format!("{path:?} was moved or replaced while in use")));
-                }
+                _ => _ = self.replaced_path.set(ancestor.into()),
             }
         }
-        Ok(OsFileSystem)
+        match self.replaced_path.get() {
+            // Not `NotFound`, which callers take for the absence of their file.
+            Some(path) => Err(io::Error::other(format!("{path:?} was moved or replaced while in use"))),
+            None => Ok(OsFileSystem),
+        }
+    }
+
+    fn record_directory(&self, path: &Path) -> io::Result<()> {
+        let file_id = read_file_id(path)?;
+        self.directories.write().entry(path.into()).or_insert(file_id);
+        Ok(())
     }
 }
 
 impl FileSystem for LockCheckingFileSystem {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.check_locks()?.create_file(path)
+        self.check_path(path)?.create_file(path)
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.check_locks()?.open_for_reading(path)
+        self.check_path(path)?.open_for_reading(path)
     }
 
     fn open_if_cached(&self, path: &Path) -> Option<Arc<dyn File>> {
-        self.check_locks().ok()?.open_if_cached(path)
+        self.check_path(path).ok()?.open_if_cached(path)
     }
 
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.check_locks()?.open_for_writing(path)
+        self.check_path(path)?.open_for_writing(path)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        self.check_locks()?.remove_file(path)
+        self.check_path(path)?.remove_file(path)
     }
 
     fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()> {
-        self.check_locks()?.truncate_file(path, length)
+        self.check_path(path)?.truncate_file(path, length)
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        self.check_locks()?.rename_file(source, destination)
+        self.check_path(source).and(self.check_path(destination))?.rename_file(source, destination)
     }
 
     fn exchange_files(&self, first: &Path, second: &Path) -> io::Result<()> {
-        self.check_locks()?.exchange_files(first, second)
+        self.check_path(first)?.exchange_files(first, second)
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        self.check_locks()?.create_directory(path)
+        self.check_path(path)?.create_directory(path)
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
-        self.check_locks()?.list_directory(path)
+        let names = self.check_path(path)?.list_directory(path)?;
+        self.record_directory(path).map(|()| names)
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        self.check_locks()?.sync_directory(path)
+        self.check_path(path)?.sync_directory(path)
     }
 
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
-        let lock = self.check_locks()?.lock_directory(path)?;
-        let directory = Arc::new(LockedDirectory { path: path.into(), file_id: read_file_id(path)? });
-        let mut directories = self.0.write();
-        directories.retain(|directory| directory.strong_count() > 0);
-        directories.push(Arc::downgrade(&directory));
-        // The lock is outside the `Arc`, so that a concurrent check cannot delay its release.
-        Ok(Box::new((directory, lock)))
+        let lock = self.check_path(path)?.lock_directory(path)?;
+        self.record_directory(path).map(|()| lock)
     }
 
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
@@ -132,5 +138,31 @@ impl FileSystem for LockCheckingFileSystem {
 
     fn count_pending_reads(&self) -> usize {
         OsFileSystem.count_pending_reads()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_path_is_changed_after_the_swap_of_a_listed_or_formerly_locked_directory() {
+        for is_locked in [false, true] {
+            let (root, file_system) = (tempfile::tempdir().unwrap(), LockCheckingFileSystem::default());
+            let [path, old, new] = ["path", "old", "new"].map(|name| root.path().join(name));
+            fs::create_dir(&path).and_then(|()| fs::create_dir(&new)).unwrap();
+            match is_locked {
+                true => drop(file_system.lock_directory(&path).unwrap()),
+                false => drop(file_system.list_directory(&path).unwrap()),
+            }
+            file_system.create_file(&path.join("first")).unwrap();
+
+            fs::rename(&path, &old).and_then(|()| fs::rename(&new, &path)).unwrap();
+            for file_path in [path.join("second"), root.path().join("third")] {
+                let error = file_system.create_file(&file_path).err().expect("the file was created");
+                assert!(error.to_string().contains("was moved or replaced"), "{error}");
+                assert!(!file_path.exists());
+            }
+        }
     }
 }

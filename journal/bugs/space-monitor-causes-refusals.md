@@ -1,9 +1,11 @@
-# Seen in simulation: waking the space monitor caused refusals
+# A burst of values is refused although the only follower has room for it
 
 Status: open
 Rank: 4
 Scripts: none
 
-**Found by:** a model that read the manual and the journal of 0.3.0.
-
-Waking the space monitor caused refusals of values in two simulation tests. The change was dropped, and the cause was not examined. [journal/bugs/new-mirror-with-room-is-noticed-late.md](../../journal/bugs/new-mirror-with-room-is-noticed-late.md).
+- **Found by:** a model, in simulation, when [waking the space monitor](new-mirror-with-room-is-noticed-late.md) led to refusals in two tests.
+- **Symptom:** Without pauses, a store gets a retryable `STORAGE_FULL` after 201 rows. With pauses it accepts 231. Nothing is lost.
+- **Cause:** One interval of the monitor, 100 ms, admits two thirds of the follower's room, because padding is not counted in advance. So a refusal depends on the time of the monitor's run. That this explains the two tests is inferred.
+- **Tried:** Waking the monitor at each change of the followers was built again, and caused no refusal in any test of `followers/space.rs`. It was not kept, because a burst changes no follower. Not built: delaying such a record until the next update.
+- **Test:** `values_that_fit_on_the_only_follower_are_accepted_within_one_interval_of_the_monitor` in `crates/xalog-simulation/tests/simulation/followers/space.rs`, which is expected to fail.

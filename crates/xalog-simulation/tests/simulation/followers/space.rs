@@ -406,6 +406,53 @@ fn a_follower_is_not_safe_to_stop_while_the_other_is_full() {
     });
 }
 
+/// An open bug: see `journal/bugs/young-successor-rebuilds-index.md`.
+#[test]
+#[should_panic(expected = "the leader is safe to stop")]
+fn a_leader_is_not_safe_to_stop_while_no_follower_has_an_index() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(2).await;
+        setup.network.lock().file_delay = Duration::from_secs(100);
+        for (index, disk) in setup.follower_disks.iter().enumerate() {
+            setup.stop_follower(index);
+            disk.list_files(Path::new(DATA_DIRECTORY).join("index"))
+                .iter()
+                .for_each(|path| disk.delete_file(path));
+            setup.start_follower(index);
+            sleep(Duration::from_secs(2)).await;
+        }
+        let objection = setup.get_member(LEADER_ADDRESS).fetch_stop_objection(true).await;
+        assert!(objection.is_some(), "the leader is safe to stop");
+    });
+}
+
+/// Returns the number of rows that an idle store accepts before its first refusal, with `interval` between them.
+fn count_accepted_rows(interval: Option<Duration>) -> u64 {
+    build_runtime().block_on(async {
+        let (setup, mut row_count) = (start_idle_store(1).await, 0u64);
+        let build_row = |number: u64| build_put(&number.to_be_bytes(), &[1; 7000]);
+        while try_commit(setup.get_engine(), format!("put{row_count}"), build_row(row_count)).await {
+            row_count += 1;
+            if let Some(interval) = interval {
+                sleep(interval).await;
+            }
+        }
+        row_count
+    })
+}
+
+/// An open bug: see `journal/bugs/space-monitor-causes-refusals.md`.
+#[test]
+#[should_panic(expected = "a burst is refused")]
+fn values_that_fit_on_the_only_follower_are_accepted_within_one_interval_of_the_monitor() {
+    let (burst_count, paced_count) =
+        (count_accepted_rows(None), count_accepted_rows(Some(Duration::from_millis(100))));
+    assert!(
+        burst_count >= paced_count * 9 / 10,
+        "a burst is refused after {burst_count} of {paced_count} rows"
+    );
+}
+
 #[test]
 fn values_are_accepted_while_one_of_two_followers_has_room() {
     for large_index in 0..2 {

@@ -46,6 +46,8 @@ The second rule: **no instance is written over an update that its own thread has
 
 A mark forbids an assignment too, which may be an increment. The exception is a suspended instance after an inner transaction without a write to a store: setting a status in the inner and again in the outer transaction is ordinary JPA. There, only a write of the unchanged old value is refused. Two increments then lose one, as under `JpaTransactionManager`.
 
+A booking's SQL statements raise no event. After one, the next write of an earlier instance [reads its row](bugs/save-undoes-query-booking.md), and marks what has changed.
+
 ## Options that lost
 
 - **Joining the request's `EntityManager` only at the commit,** so that a rollback without a JPA call detaches nothing, was considered again as the common cause of these bugs. It removes no case. A rollback after a JPA call or a change must still detach, and an inner transaction must still suspend, so each check stays, and a comparison at each rollback is added.

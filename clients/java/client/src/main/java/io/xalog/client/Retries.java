@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Repeats a transaction after lock conflicts, overload and connection failures, when the node advises it. Under
@@ -17,6 +18,7 @@ public final class Retries {
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final ConcurrencyLimit CONCURRENCY_LIMIT = new ConcurrencyLimit(System::nanoTime);
     private static final List<BooleanSupplier> STATE_CHECKS = new CopyOnWriteArrayList<>();
+    private static final List<Supplier<BooleanSupplier>> CHANGE_CHECKS = new CopyOnWriteArrayList<>();
 
     /** Begins one JTA or local transaction on the calling thread, and commits it or rolls it back. */
     @FunctionalInterface
@@ -44,6 +46,19 @@ public final class Retries {
     /** Reverses {@link #addStateCheck}. */
     public static void removeStateCheck(BooleanSupplier check) {
         STATE_CHECKS.remove(check);
+    }
+
+    /**
+     * For integrations. check runs before the first attempt. Its result tells after a failed one whether the work has
+     * left a change that a later transaction would commit. If so, no retry follows, which could repeat that change.
+     */
+    public static void addChangeCheck(Supplier<BooleanSupplier> check) {
+        CHANGE_CHECKS.add(check);
+    }
+
+    /** Reverses {@link #addChangeCheck}. */
+    public static void removeChangeCheck(Supplier<BooleanSupplier> check) {
+        CHANGE_CHECKS.remove(check);
     }
 
     /**
@@ -83,6 +98,7 @@ public final class Retries {
             return work.call();
         }
         boolean hasEarlierState = STATE_CHECKS.stream().anyMatch(BooleanSupplier::getAsBoolean);
+        List<BooleanSupplier> changeTests = CHANGE_CHECKS.stream().map(Supplier::get).toList();
         long backoffNanos = FIRST_BACKOFF_NANOS;
         for (boolean isRetry = false; ; isRetry = true) {
             TransactionAttempt attempt = new TransactionAttempt(startNanos, deadlineNanos);
@@ -93,7 +109,8 @@ public final class Retries {
             } catch (Exception exception) {
                 // A task may still commit, or roll back the transaction that it has begun.
                 XalogException failure = attempt.waitForTasks() ? attempt.findRetryableFailure(exception) : null;
-                if (failure == null || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)) {
+                if (failure == null || changeTests.stream().anyMatch(BooleanSupplier::getAsBoolean)
+                        || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)) {
                     throw exception;
                 }
             } finally {

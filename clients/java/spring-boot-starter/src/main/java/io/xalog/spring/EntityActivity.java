@@ -58,6 +58,7 @@ final class EntityActivity {
     private final Set<Property> callbackProperties = new HashSet<>();
     /** The values of the entity that the provider is flushing, or null if its row is not tracked. */
     private Object[] valuesBeforeCallbacks;
+    private boolean hasStatements;
 
     /**
      * trackedStates has the entities that precede the transaction. newStateLookup returns the state of one that it
@@ -177,6 +178,15 @@ final class EntityActivity {
         }
     }
 
+    /** The transaction may have updated any row with a statement, which raises no entity's event. */
+    void recordStatement() {
+        hasStatements = true;
+    }
+
+    boolean hasStatements() {
+        return hasStatements;
+    }
+
     void recordFlush() {
         flushedMerges.putAll(unflushedMerges);
         unflushedMerges.clear();
@@ -214,6 +224,14 @@ final class EntityActivity {
     Set<String> listWrittenProperties(Row row) {
         resolveWrites();
         return writtenProperties.getOrDefault(row, Set.of());
+    }
+
+    /** The comparable values that the transaction has written to the row of state. */
+    Map<String, Object> readWrittenValues(EntityState state) {
+        Set<String> names = listWrittenProperties(state.getRow());
+        Map<String, Object> values = state.readComparableValues(copiesByRow.get(state.getRow()));
+        values.keySet().retainAll(names);
+        return values;
     }
 
     /** The written properties whose values state's entity lacks. Unless it was merged, it has those of reference. */

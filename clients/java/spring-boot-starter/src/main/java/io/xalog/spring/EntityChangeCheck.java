@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -93,6 +95,23 @@ final class EntityChangeCheck {
             return context != null
                     && (!context.isEmpty() || !DetachedEntities.getInstance(holder).listStates().isEmpty());
         });
+    }
+
+    /** The result tells whether an entity has changed since now, for the thread's next transaction to flush. */
+    BooleanSupplier createChangeTest() {
+        if (registry.getTransactionStatus() != Status.STATUS_NO_TRANSACTION) {
+            return () -> false;
+        }
+        List<BooleanSupplier> tests = new ArrayList<>();
+        for (EntityManagerHolder holder : BoundEntityManagers.listHolders(unitCheck)) {
+            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            if (context != null) {
+                List<EntityState> states = context.captureCurrentStates();
+                tests.add(() -> Stream.concat(states.stream(), context.captureNewStates(states).stream())
+                        .anyMatch(EntityState::hasChanged));
+            }
+        }
+        return () -> tests.stream().anyMatch(BooleanSupplier::getAsBoolean);
     }
 
     void recordXalogEnlistment() {
@@ -192,6 +211,10 @@ final class EntityChangeCheck {
         @Override
         public void beforeCompletion() {
             isCompleting = true;
+            if (TransactionSynchronizationManager.getResourceMap().values().stream()
+                    .anyMatch(ConnectionHolder.class::isInstance)) {
+                activity.recordStatement();
+            }
             if (registry.getTransactionStatus() != Status.STATUS_ACTIVE) {
                 return;
             }
@@ -247,10 +270,28 @@ final class EntityChangeCheck {
                             savedStates.values().forEach(DetachedEntities.getInstance(manager.holder)::addSavedState));
                 }
             }
+            if (hasWrites && activity.hasStatements()) {
+                listUnmanagedStoredStates().forEach(this::requireRowCheck);
+            }
             if (!isReadOnly) {
                 initialStates.keySet().forEach(
                         holder -> commitActions.add(DetachedEntities.getInstance(holder)::clearSavedStates));
             }
+        }
+
+        private List<EntityState> listUnmanagedStoredStates() {
+            List<EntityState> states = new ArrayList<>();
+            listKnownHolders().forEach(holder -> states.addAll(DetachedEntities.getInstance(holder).listStates()));
+            for (SuspendedManager manager : suspendedManagers) {
+                manager.listStates().stream()
+                        .map(state -> manager.owner == null ? state : manager.captureStoredState(state.entity()))
+                        .filter(Objects::nonNull).forEach(states::add);
+            }
+            return states;
+        }
+
+        private void requireRowCheck(EntityState state) {
+            commitActions.add(() -> OutdatedEntities.requireRowCheck(state.entity(), state.getComparableBaseline()));
         }
 
         private void markOutdatedProperties(
@@ -258,8 +299,11 @@ final class EntityChangeCheck {
             Set<String> writtenNames = activity.listWrittenProperties(state.getRow());
             if (!writtenNames.isEmpty()) {
                 Set<String> outdatedNames = activity.listOutdatedProperties(state, reference.get());
-                commitActions.add(() -> OutdatedEntities.markProperties(
-                        state.entity(), writtenNames, outdatedNames, forbidsAssignment));
+                Map<String, Object> savedValues = activity.readWrittenValues(state);
+                commitActions.add(() -> {
+                    OutdatedEntities.markProperties(state.entity(), writtenNames, outdatedNames, forbidsAssignment);
+                    OutdatedEntities.recordSavedValues(state.entity(), savedValues);
+                });
             }
         }
 

@@ -34,8 +34,15 @@ final class EntityManagerFactoryCheck implements DestructionAwareBeanPostProcess
      */
     void registerCheck(TransactionSynchronizationRegistry registry) {
         if (hasFactory) {
-            registry.registerInterposedSynchronization(new BeforeCompletion(
-                    () -> registry.registerInterposedSynchronization(new BeforeCompletion(this::checkNotDestroyed))));
+            Object transactionKey = registry.getTransactionKey();
+            registry.registerInterposedSynchronization(new BeforeCompletion(() -> {
+                // An imported transaction completes on a thread without it, and can have no JDBC beside xalog.
+                if (transactionKey.equals(registry.getTransactionKey())) {
+                    registry.registerInterposedSynchronization(new BeforeCompletion(this::checkNotDestroyed));
+                } else {
+                    checkNotDestroyed();
+                }
+            }));
         }
     }
 

@@ -3,7 +3,9 @@ package io.xalog.spring;
 import io.xalog.spring.EntityActivity.Row;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.PersistenceException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -122,6 +124,16 @@ interface EntityState {
      */
     default Set<String> listOutdatedProperties(Set<String> names, EntityState reference, Object copy) {
         return Set.of();
+    }
+
+    /** A new map with the baseline of each property whose value may be compared with a later read of its column. */
+    default Map<String, Object> getComparableBaseline() {
+        return new HashMap<>();
+    }
+
+    /** Like {@link #getComparableBaseline}, for the current values of copy, or of the entity if copy is null. */
+    default Map<String, Object> readComparableValues(Object copy) {
+        return new HashMap<>();
     }
 
     default boolean hasChanged() {

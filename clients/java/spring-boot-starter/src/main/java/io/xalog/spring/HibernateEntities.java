@@ -2,15 +2,20 @@ package io.xalog.spring;
 
 import io.xalog.spring.EntityActivity.Row;
 import jakarta.persistence.EntityManager;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -39,6 +44,9 @@ import org.springframework.util.ObjectUtils;
 
 /** Reads and compares the values of a session's entities. It loads nothing and changes nothing. Requires Hibernate. */
 record HibernateEntities(SessionImplementor session) implements EntityState.PersistenceContext {
+    private static final Set<Class<?>> EXACT_TYPES = Set.of(Boolean.class, Byte.class, Short.class, Integer.class,
+            Long.class, BigInteger.class, BigDecimal.class, String.class, UUID.class, LocalDate.class);
+
     static EntityState.PersistenceContext unwrapContext(EntityManager manager) {
         SessionImplementor session = manager.unwrap(SessionImplementor.class);
         HibernateEvents.installListener(session.getFactory());
@@ -193,6 +201,16 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
 
         @Override
+        public Map<String, Object> getComparableBaseline() {
+            return mapping.selectComparableValues(baseline);
+        }
+
+        @Override
+        public Map<String, Object> readComparableValues(Object copy) {
+            return mapping.selectComparableValues(mapping.persister.getValues(copy == null ? entity : copy));
+        }
+
+        @Override
         public Row getRow() {
             return HibernateEvents.createRow(mapping.persister, identifier);
         }
@@ -288,6 +306,21 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             }
             return types[index] instanceof BasicType<?> && !types[index].isMutable() ? PropertyKind.IMMUTABLE
                     : PropertyKind.COPIED;
+        }
+
+        /** A column may round a time or a floating-point number, and a trigger often sets a time. */
+        Map<String, Object> selectComparableValues(Object[] values) {
+            Map<String, Object> valuesByName = new HashMap<>();
+            for (int index = 0; index < values.length; index++) {
+                if (kinds[index] == PropertyKind.IMMUTABLE
+                        && values[index] != LazyPropertyInitializer.UNFETCHED_PROPERTY) {
+                    Class<?> type = types[index].getReturnedClass();
+                    if (type.isEnum() || EXACT_TYPES.contains(type)) {
+                        valuesByName.put(names[index], values[index]);
+                    }
+                }
+            }
+            return valuesByName;
         }
 
         Object[] copyCurrentValues(Object entity) {

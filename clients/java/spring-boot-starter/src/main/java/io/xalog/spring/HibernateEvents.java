@@ -37,6 +37,7 @@ import org.hibernate.event.spi.RefreshContext;
 import org.hibernate.event.spi.RefreshEvent;
 import org.hibernate.event.spi.RefreshEventListener;
 import org.hibernate.persister.entity.EntityPersister;
+import org.springframework.util.ObjectUtils;
 
 /**
  * Reports a factory's events to the {@link EntityActivity} of the thread's transaction, and to
@@ -89,6 +90,16 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
         return identifier == null ? null : createRow(event.getEntityEntry().getPersister(), identifier);
     }
 
+    /** entityName may be null. */
+    private static void checkRow(SessionImplementor session, String entityName, Object entity) {
+        OutdatedEntities.checkRow(entity, () -> {
+            EntityPersister persister = session.getEntityPersister(entityName, entity);
+            Object identifier = persister.getIdentifier(entity, session);
+            Object[] values = identifier == null ? null : persister.getDatabaseSnapshot(identifier, session);
+            return values == null ? null : name -> values[List.of(persister.getPropertyNames()).indexOf(name)];
+        }, name -> session.getEntityPersister(entityName, entity).getPropertyValue(entity, name));
+    }
+
     /** Sees the entities before Hibernate's own listener changes them. */
     private static final class PrecedingListener implements MergeEventListener, FlushEntityEventListener {
         @Override
@@ -96,6 +107,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
             SessionImplementor session = event.getSession();
             Object entity = findInstance(event.getOriginal());
             if (entity != null && !session.getPersistenceContextInternal().isEntryFor(entity)) {
+                checkRow(session, event.getEntityName(), entity);
                 OutdatedEntities.checkWrite(entity, name -> true, name -> true);
                 EntityActivity.publishEvent(activity -> activity.recordMergeStart(entity,
                         row -> new HibernateEntities(session).captureStoredState(
@@ -118,6 +130,9 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
     @Override
     public void onFlushEntity(FlushEntityEvent event) {
         EntityPersister persister = event.getEntityEntry().getPersister();
+        if (!ObjectUtils.isEmpty((Object) event.getDirtyProperties())) {
+            checkRow(event.getSession(), persister.getEntityName(), event.getEntity());
+        }
         EntityActivity.publishEvent(activity -> activity.recordCallbackEnd(
                 () -> createRow(event), persister.getPropertyNames(), () -> persister.getValues(event.getEntity())));
     }
@@ -150,6 +165,10 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
 
     @Override
     public void onFlush(FlushEvent event) {
+        // An update query raises no event, but leaves an action that invalidates the caches after the transaction.
+        if (event.getSession().getActionQueue().hasAfterTransactionActions()) {
+            EntityActivity.publishEvent(EntityActivity::recordStatement);
+        }
         EntityActivity.publishEvent(EntityActivity::recordFlush);
     }
 

@@ -4,11 +4,17 @@ import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.google.common.collect.MapMaker;
 import jakarta.transaction.Status;
 import jakarta.transaction.TransactionSynchronizationRegistry;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The instances whose row a transaction of their own thread has updated through another copy. Writing such an
@@ -17,8 +23,60 @@ import java.util.function.Predicate;
 final class OutdatedEntities {
     /** The keys are weak and compared by identity. Each value maps a property to whether it forbids an assignment. */
     private static final ConcurrentMap<Object, Map<String, Boolean>> MARKS = new MapMaker().weakKeys().makeMap();
+    /** The keys are as in MARKS. An entry lasts until its instance is refreshed, or written after a check. */
+    private static final ConcurrentMap<Object, ExpectedRow> EXPECTED_ROWS = new MapMaker().weakKeys().makeMap();
+
+    /** The values that an instance's row has, unless a statement has changed it. */
+    private static final class ExpectedRow {
+        private final Map<String, Object> values = new HashMap<>();
+        private boolean needsCheck;
+    }
 
     private OutdatedEntities() {
+    }
+
+    /** A commit has written values to the row of entity through another copy. */
+    static void recordSavedValues(Object entity, Map<String, Object> values) {
+        if (!values.isEmpty()) {
+            EXPECTED_ROWS.computeIfAbsent(entity, key -> new ExpectedRow()).values.putAll(values);
+        }
+    }
+
+    /** A booking has run statements, and only a read of the row can tell whether they have changed baseline. */
+    static void requireRowCheck(Object entity, Map<String, Object> baseline) {
+        ExpectedRow row = EXPECTED_ROWS.computeIfAbsent(entity, key -> new ExpectedRow());
+        // Unlike putIfAbsent, this keeps a saved null.
+        baseline.keySet().removeAll(row.values.keySet());
+        row.values.putAll(baseline);
+        row.needsCheck = true;
+    }
+
+    /**
+     * Must precede each write of entity. rowReader returns the values of its row by property, or null without a row.
+     * Another thread may have changed the row, so an assignment is permitted, except to a number.
+     */
+    static void checkRow(Object entity, Supplier<Function<String, Object>> rowReader,
+            Function<String, Object> currentValues) {
+        ExpectedRow row = EXPECTED_ROWS.get(entity);
+        Function<String, Object> storedValues = row != null && row.needsCheck ? rowReader.get() : null;
+        EXPECTED_ROWS.remove(entity);
+        if (storedValues != null) {
+            row.values.forEach((name, expected) -> {
+                if (!isStoredAs(expected, storedValues.apply(name))
+                        && (expected instanceof Number || Objects.equals(expected, currentValues.apply(name)))) {
+                    markProperties(entity, Set.of(), Set.of(name), true);
+                }
+            });
+        }
+    }
+
+    /** A column may round a decimal, and pad a string. */
+    private static boolean isStoredAs(Object value, Object storedValue) {
+        if (value instanceof BigDecimal decimal && storedValue instanceof BigDecimal stored) {
+            return decimal.setScale(stored.scale(), RoundingMode.HALF_UP).equals(stored);
+        }
+        return value instanceof String text && storedValue instanceof String stored
+                ? text.stripTrailing().equals(stored.stripTrailing()) : Objects.equals(value, storedValue);
     }
 
     /**
@@ -41,6 +99,7 @@ final class OutdatedEntities {
 
     static void clearMarks(Object entity) {
         MARKS.remove(entity);
+        EXPECTED_ROWS.remove(entity);
     }
 
     static boolean isMarked(Object entity) {

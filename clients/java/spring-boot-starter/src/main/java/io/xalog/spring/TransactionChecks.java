@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.transaction.TransactionExecution;
@@ -33,6 +34,7 @@ final class TransactionChecks implements DisposableBean {
     private final TransactionExecutionListener listener = new BeginListener();
     private final Runnable jtaBeginListener = this::watchRollback;
     private final BooleanSupplier retryStateCheck = this::mayHaveEarlierEntities;
+    private final Supplier<BooleanSupplier> retryChangeCheck = this::createChangeTest;
     /** Until then, it is unknown which sources the application has listed. */
     private volatile boolean hasCheckedBeans;
 
@@ -94,6 +96,7 @@ final class TransactionChecks implements DisposableBean {
             unitCheck.checkBeans(beans, sourceCheck);
             BeginListeners.addListener(jtaBeginListener);
             Retries.addStateCheck(retryStateCheck);
+            Retries.addChangeCheck(retryChangeCheck);
         }
         hasCheckedBeans = true;
     }
@@ -101,6 +104,10 @@ final class TransactionChecks implements DisposableBean {
     /** Requires JPA. */
     boolean mayHaveEarlierEntities() {
         return changeCheck.mayHaveEarlierEntities();
+    }
+
+    private BooleanSupplier createChangeTest() {
+        return changeCheck.createChangeTest();
     }
 
     private void watchRollback() {
@@ -138,6 +145,7 @@ final class TransactionChecks implements DisposableBean {
     public void destroy() {
         BeginListeners.removeListener(jtaBeginListener);
         Retries.removeStateCheck(retryStateCheck);
+        Retries.removeChangeCheck(retryChangeCheck);
         List<TransactionExecutionListener> listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
         listeners.remove(listener);
         manager.setTransactionExecutionListeners(listeners);

@@ -11,53 +11,24 @@ import io.xalog.spring.JpaConfigurations.BookingRow;
 import io.xalog.spring.JpaConfigurations.Document;
 import io.xalog.spring.JpaConfigurations.Invoice;
 import io.xalog.spring.JpaConfigurations.Shipment;
-import io.xalog.spring.JpaConfigurations.SpringFactory;
 import io.xalog.spring.JpaConfigurations.Voyage;
-import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
 import jakarta.transaction.RollbackException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
-import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionTemplate;
 
 /** A booking is refused unless its own merges and writes save the changes to the request's earlier entities. */
-class EntityChangeTest extends DatabaseFixture {
-    private ConfigurableApplicationContext jpaContext;
-
-    @BeforeAll
-    void startJpaContext() {
-        jpaContext = startContext(Map.of(), ManagedPool.class, SpringFactory.class);
-    }
-
-    @AfterAll
-    void stopJpaContext() {
-        jpaContext.close();
-    }
-
-    private void runJpaRequest(ThrowingConsumer<Request> controller) throws Throwable {
-        runRequest(jpaContext, manager -> controller.accept(new Request(jpaContext, manager)));
-    }
-
-    private void assertSlots(long bookingCount, Integer... slotCounts) {
-        assertEquals(100 * bookingCount, readCounters(sailing).get(1));
-        assertEquals(List.of(slotCounts),
-                plainTemplate.queryForList("SELECT slots FROM voyages ORDER BY id", Integer.class));
-    }
-
+class EntityChangeTest extends EntityFixture {
     /** Passes only if booking, which should succeed, is refused for the change that a failed transaction has left. */
     private static void expectRefusedBooking(String bugName, Executable booking) {
         assertRefused("the change to " + Voyage.class.getName() + ".slots, in an entity that a rollback", () -> {
@@ -457,12 +428,6 @@ class EntityChangeTest extends DatabaseFixture {
             assertRefused("Shipment.weight", () -> bookSlot(request, () -> shipment.weight++));
         });
         assertOutcome(0, "new");
-    }
-
-    private static void commitWork(Request request, Runnable work) {
-        TransactionTemplate template = request.createTemplate();
-        template.setPropagationBehavior(Propagation.REQUIRES_NEW.value());
-        template.executeWithoutResult(status -> work.run());
     }
 
     @ParameterizedTest

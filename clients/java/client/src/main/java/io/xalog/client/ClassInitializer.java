@@ -2,9 +2,13 @@ package io.xalog.client;
 
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.Descriptors.GenericDescriptor;
+import io.grpc.Status;
 import io.xalog.v1.Feed;
 import io.xalog.v1.Xalog;
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.logging.SimpleFormatter;
 import java.util.stream.Stream;
 
 /**
@@ -13,8 +17,10 @@ import java.util.stream.Stream;
  */
 final class ClassInitializer {
     /** Only some versions of Netty have these. */
-    private static final List<String> NETTY_CLASS_NAMES = List.of(
-            "AllocateBufferEvent", "ReallocateBufferEvent", "FreeBufferEvent", "AllocateChunkEvent", "FreeChunkEvent");
+    private static final List<String> NETTY_CLASS_NAMES = List.of("buffer.AllocateBufferEvent",
+            "buffer.ReallocateBufferEvent", "buffer.FreeBufferEvent", "buffer.AllocateChunkEvent",
+            "buffer.FreeChunkEvent", "channel.socket.ChannelInputShutdownReadComplete",
+            "channel.socket.ChannelOutputShutdownEvent");
     private static boolean isDone;
 
     private ClassInitializer() {
@@ -28,12 +34,20 @@ final class ClassInitializer {
             Stream.<GenericDescriptor>concat(file.getMessageTypes().stream(), file.getEnumTypes().stream())
                     .forEach(type -> initializeNest(Xalog.class.getPackageName() + "." + type.getName()));
         }
-        NETTY_CLASS_NAMES.forEach(name -> initializeNest("io.grpc.netty.shaded.io.netty.buffer." + name));
+        NETTY_CLASS_NAMES.forEach(name -> initializeNest("io.grpc.netty.shaded.io.netty." + name));
         Stream.of(Answer.class, FailureDetector.class, Inquiry.class, MarkedTransaction.class, NodeApi.class,
                         OneSyncCommit.class, OutcomeResolver.class, SiblingResolver.class, XaErrors.class,
-                        XalogException.class, Connection.class)
+                        XalogException.class, Connection.class, Status.class)
                 .forEach(type -> initializeNest(type.getName()));
+        formatLogRecord();
         isDone = true;
+    }
+
+    /** A JVM's first warning initializes the classes for stack walks, message formats and time zones. */
+    private static void formatLogRecord() {
+        LogRecord record = new LogRecord(Level.WARNING, "{0}");
+        record.setParameters(new Object[] {0});
+        new SimpleFormatter().format(record);
     }
 
     /** The nest includes the enums, and the tables of switch statements. */

@@ -39,7 +39,8 @@ final class CoordinatorObserver implements FSMEnterListener {
     }
 
     void observeCoordinator(CoordinatorImp coordinator) {
-        if (coordinators.putIfAbsent(coordinator.getCoordinatorId(), new BranchResources(coordinator)) != null) {
+        BranchResources resources = new BranchResources(coordinator);
+        if (coordinators.putIfAbsent(coordinator.getCoordinatorId(), resources) != null) {
             return;
         }
         log.addTransaction(coordinator.getCoordinatorId());
@@ -50,6 +51,7 @@ final class CoordinatorObserver implements FSMEnterListener {
             }
         }
         XaCallTimeouts.addListener(coordinator);
+        TimeoutAbort.addListener(resources);
         // It may have ended before it had this listener.
         if (coordinator.getState().isFinalStateForOltp()) {
             coordinators.remove(coordinator.getCoordinatorId());

@@ -5,6 +5,8 @@ import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.LogReadException;
 import com.atomikos.recovery.PendingTransactionRecord;
 import com.atomikos.recovery.xa.XARecoveryManager;
+import io.xalog.client.ManagerAdapter;
+import io.xalog.client.XalogXid;
 import io.xalog.client.jdbc.PostgresBranches;
 import java.lang.System.Logger.Level;
 import java.lang.reflect.InvocationHandler;
@@ -60,6 +62,14 @@ final class GuardedRecoveryManager extends XARecoveryManager {
                 }
                 return result;
             } catch (InvocationTargetException exception) {
+                if (ManagerAdapter.isXalogResource(resource) && exception.getCause() instanceof XAException failure
+                        && contradictsCall(method.getName(), failure.errorCode)) {
+                    LOGGER.log(Level.WARNING, "the heuristic outcome of " + XalogXid.copyOf((Xid) arguments[0])
+                            + " on resource " + resourceName + " contradicts the logged decision; repair the data,"
+                            + " and then run xalog forget");
+                    // After any other heuristic code, Atomikos deletes its record and makes the node forget.
+                    throw new XAException(XAException.XA_HEURHAZ).initCause(failure);
+                }
                 throw exception.getCause();
             }
         };
@@ -78,6 +88,14 @@ final class GuardedRecoveryManager extends XARecoveryManager {
                 }
             }
         }
+    }
+
+    private static boolean contradictsCall(String methodName, int errorCode) {
+        return switch (methodName) {
+            case "commit" -> errorCode == XAException.XA_HEURRB || errorCode == XAException.XA_HEURMIX;
+            case "rollback" -> errorCode == XAException.XA_HEURCOM || errorCode == XAException.XA_HEURMIX;
+            default -> false;
+        };
     }
 
     /** Atomikos would leave the branch and its locks for max_timeout. The next scan repeats a call that fails. */

@@ -5,6 +5,7 @@ import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
@@ -81,6 +82,26 @@ public final class PostgresBranches {
     }
 
     /**
+     * Releases the locks of an unprepared PostgreSQL branch, and makes its later statements fail. Unlike
+     * {@link #abortConnection} it suits a pool that does not validate its connections. The branch still needs its
+     * rollback. The chained transaction keeps a concurrent statement from committing alone.
+     */
+    public static void abortBranch(XAResource resource) {
+        boolean hasTimeout = setXaCallTimeout(resource);
+        for (Connection connection : listConnections(resource).toList()) {
+            callMethod(callMethod(connection, "getQueryExecutor"), "sendQueryCancel");
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("ROLLBACK AND CHAIN; DO $$BEGIN RAISE 'the JTA transaction has timed out'; END$$");
+            } catch (SQLException expected) {
+                // Any error aborts the server's transaction.
+            }
+        }
+        if (hasTimeout) {
+            clearXaCallTimeout(resource);
+        }
+    }
+
+    /**
      * Limits the wait for each response on the connection of resource, unless it has a network timeout. A server that
      * has lost its power resets no connection. Returns whether it set one. pgjdbc closes a connection that times out.
      */
@@ -93,7 +114,8 @@ public final class PostgresBranches {
         replaceNetworkTimeout(resource, XA_CALL_TIMEOUT_MILLIS, 0);
     }
 
-    private static boolean replaceNetworkTimeout(XAResource resource, int expectedMillis, int newMillis) {
+    /** Sets newMillis if the connection's network timeout is expectedMillis, where 0 is none. Returns whether so. */
+    public static boolean replaceNetworkTimeout(XAResource resource, int expectedMillis, int newMillis) {
         boolean isReplaced = false;
         for (Connection connection : listConnections(resource).toList()) {
             try {

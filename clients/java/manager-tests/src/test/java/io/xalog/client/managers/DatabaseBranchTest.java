@@ -31,7 +31,25 @@ class DatabaseBranchTest extends DatabaseFixture {
     @Test
     void atomikosCommitsNoStatementAfterTheTimeout() throws Exception {
         assertContains("[" + ROLLBACK, runSteps(Manager.ATOMIKOS, "set-short-timeout begin write-node"
-                + " borrow-from-atomikos insert wait-for-atomikos-timeout insert commit", ""));
+                + " borrow-from-atomikos insert wait-for-atomikos-timeout wait-for-unlock catch-insert-error commit",
+                ""));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"close-connection wait-for-unlock rollback",
+        "catch-blocked-error wait-for-unlock close-connection rollback",
+        "suspend wait-for-unlock resume catch-insert-error catch-rollback close-connection"})
+    void atomikosTimeoutReleasesTheDatabasesLocksAndLeavesThePoolUsable(String steps) throws Exception {
+        assertEquals("ok", runSteps(Manager.ATOMIKOS, "set-short-timeout begin write-node borrow-from-atomikos insert "
+                + steps + " set-long-timeout begin write-node borrow-again-from-atomikos insert commit", ""));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void atomikosCommitsNoStatementAfterTheTimeoutWithAutosave() throws Exception {
+        assertContains("[" + ROLLBACK, runSteps(Manager.ATOMIKOS, "set-short-timeout begin write-node"
+                + " borrow-from-atomikos insert wait-for-unlock catch-insert-error commit", "&autosave=always"));
         assertEquals(List.of(0L, 0L), readCounters());
     }
 
@@ -164,6 +182,15 @@ class DatabaseBranchTest extends DatabaseFixture {
         String isJoined = runSteps(Manager.ATOMIKOS, "begin write-node report-join rollback", "");
         assertEquals("ok", jvm.readUntil("result "));
         expectFailure("atomikos-database-failures", () -> assertEquals("true", isJoined));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"begin write-node enlist-database insert suspend resume commit,cannot suspend its branch",
+        "abandon-on-other-thread force-shutdown,1 open transactions"})
+    void knownBugAtomikosRefusesASuspensionOrShutdown(String steps, String refusal) throws Exception {
+        String result = runSteps(Manager.ATOMIKOS, steps, "");
+        expectFailure("atomikos-database-failures", () -> assertEquals("ok", result));
+        assertContains(refusal, result);
     }
 
     @Test

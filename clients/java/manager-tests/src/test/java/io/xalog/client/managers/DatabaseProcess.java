@@ -89,6 +89,8 @@ final class DatabaseProcess {
     private final BasicManagedDataSource dbcpPool = new BasicManagedDataSource();
     private Transaction transaction;
     private AgroalDataSource agroalPool;
+    private AtomikosDataSourceBean lastAtomikosPool;
+    private Connection pooledConnection;
     /** The driver would close it once it is unreachable. */
     private Connection blockingConnection;
     private XAConnection otherConnection;
@@ -160,6 +162,7 @@ final class DatabaseProcess {
         }
         switch (step) {
             case "set-short-timeout" -> manager.setTransactionTimeout(SHORT_TIMEOUT_SECONDS);
+            case "set-long-timeout" -> manager.setTransactionTimeout(600);
             case "begin" -> {
                 manager.begin();
                 transaction = manager.getTransaction();
@@ -207,6 +210,7 @@ final class DatabaseProcess {
             case "disconnect-in-commit" ->
                     transaction.enlistResource(new HookResource(null, this::terminateOtherConnections));
             case "commit-with-paused-backend" -> commitWithPausedBackend();
+            case "borrow-with-paused-backend" -> borrowWithPausedBackend();
             case "commit-with-network-timeout" -> commitWithNetworkTimeout();
             case "assert-no-network-timeout" -> assertEquals(0, statement.getConnection().getNetworkTimeout());
             case "print-timeout-in-prepare" -> {
@@ -248,8 +252,10 @@ final class DatabaseProcess {
                 PGXADataSource poolSource = providerClass == OtherDataSource.class ? new OtherDataSource() : source;
                 poolSource.setUrl(source.getUrl());
                 poolSource.setUser(source.getUser());
-                useConnection(createAtomikosPool(poolSource).getConnection());
+                lastAtomikosPool = createAtomikosPool(poolSource);
+                runStep("borrow-again-from-atomikos");
             }
+            case "borrow-again-from-atomikos" -> useConnection(lastAtomikosPool.getConnection());
             case "borrow-from-atomikos-h2" ->
                     useConnection(createAtomikosPool(createEmbeddedSource(step)).getConnection());
             case "borrow-from-driver" -> useConnection(connectThroughTransactionalDriver());
@@ -300,6 +306,8 @@ final class DatabaseProcess {
             case "catch-suspend-error" -> assertThrows(SystemException.class, manager::suspend);
             case "resume" -> manager.resume(transaction);
             case "wait-for-atomikos-timeout" -> waitForAtomikosTimeout();
+            case "wait-for-unlock" -> waitForUnlock();
+            case "close-connection" -> pooledConnection.close();
             case "wait-for-rollback" ->
                     waitUntil("the transaction rolls back", () -> transaction.getStatus() == Status.STATUS_ROLLEDBACK);
             case "rollback" -> rollBackTransaction();
@@ -335,7 +343,15 @@ final class DatabaseProcess {
                 .anyMatch(participant -> participant.getClass().getSimpleName().equals("RollbackOnlyParticipant")));
     }
 
-    private void useConnection(Connection pooledConnection) throws SQLException {
+    private void waitForUnlock() throws Exception {
+        try (Connection observer = source.getConnection()) {
+            waitUntil("the table is unlocked", () -> !observer.createStatement()
+                    .executeQuery("SELECT 1 FROM pg_locks WHERE relation = 'increments'::regclass").next());
+        }
+    }
+
+    private void useConnection(Connection newConnection) throws SQLException {
+        pooledConnection = newConnection;
         statement = pooledConnection.createStatement();
     }
 
@@ -502,6 +518,29 @@ final class DatabaseProcess {
         try {
             waitUntil("the commit ends", commit::isDone);
             commit.get();
+        } finally {
+            new ProcessBuilder("kill", "-CONT", backendPid).start().waitFor();
+        }
+    }
+
+    /** The server process of the pool's only connection stops, and resumes only when the borrow has ended. */
+    private void borrowWithPausedBackend() throws Exception {
+        String backendPid;
+        try (Connection idleConnection = agroalPool.getConnection()) {
+            backendPid = Integer.toString(idleConnection.unwrap(BaseConnection.class).getBackendPID());
+        }
+        new ProcessBuilder("kill", "-STOP", backendPid).start().waitFor();
+        FutureTask<Void> borrow = new FutureTask<>(() -> {
+            runStep("set-short-timeout");
+            runStep("begin");
+            assertThrows(SQLException.class, () -> agroalPool.getConnection().createStatement().execute(INSERT_SQL));
+            runStep("rollback");
+            return null;
+        });
+        new Thread(borrow).start();
+        try {
+            waitUntil("the borrow ends", borrow::isDone);
+            borrow.get();
         } finally {
             new ProcessBuilder("kill", "-CONT", backendPid).start().waitFor();
         }

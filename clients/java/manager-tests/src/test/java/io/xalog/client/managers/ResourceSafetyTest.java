@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import jakarta.transaction.Status;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
+import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,6 +213,25 @@ class ResourceSafetyTest extends DatabaseFixture {
         assertEquals(Integer.toString(Status.STATUS_COMMITTED), runSteps("create-agroal-pool begin write-node"
                 + " borrow-from-agroal insert commit-with-paused-backend report-status-and-wait"));
         waitUntil("the branch commits", () -> readCounters().equals(List.of(1L, 1L)));
+    }
+
+    @Test
+    void borrowEndsAlthoughTheIdleConnectionIsSilent() throws Exception {
+        assertEquals("ok", runSteps("use-one-connection create-agroal-pool borrow-with-paused-backend"
+                + " begin write-node borrow-from-agroal insert commit"));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void atomikosKeepsAnOperatorsRollbackThatContradictsItsLoggedCommit() throws Exception {
+        assertEquals("crashed",
+                runSteps(Manager.ATOMIKOS, "begin crash-in-commit write-node enlist-database insert commit", ""));
+        XAResource resource = clients.get(0).createSession().getXAResource();
+        node.decideHeuristically("rollback", recoverXids(resource).get(0).toString());
+        runSteps(Manager.ATOMIKOS, "begin report-status-and-wait", "");
+        waitUntil("the branch is forgotten, or reported twice", () -> recoverXids(resource).isEmpty()
+                || Files.readString(directory.resolve("manager.log")).split("contradicts the logged").length > 2);
+        assertEquals(1, recoverXids(resource).size());
     }
 
     @Test

@@ -83,12 +83,28 @@ final class PoolIntegration extends NarayanaTransactionIntegration {
         } catch (RuntimeException exception) {
             throw new SQLException("cannot enlist the connection: " + exception.getMessage(), exception);
         }
-        super.associate(connection, resource);
+        startBranch(connection, resource);
         if (transaction != null && PostgresBranches.isPostgresBranch(resource)) {
             // Narayana calls afterCompletion in the reverse order, so this precedes Agroal's release of the connection.
             registry.registerInterposedSynchronization(transaction.createXaCallTimeout(resource));
         } else if (transaction != null) {
             transaction.addPooledConnection(((ConnectionHandler) connection).rawConnection());
+        }
+    }
+
+    /** pgjdbc's start runs a statement, and the reaper waits for the status lock meanwhile. */
+    private void startBranch(TransactionAware connection, XAResource resource) throws SQLException {
+        long remainingMillis = TransactionImple.getTransaction().getRemainingTimeoutMills();
+        // Narayana returns 0 for a transaction without a timeout.
+        int timeoutMillis = remainingMillis == 0 ? PostgresBranches.XA_CALL_TIMEOUT_MILLIS
+                : (int) Math.max(1, Math.min(remainingMillis, PostgresBranches.XA_CALL_TIMEOUT_MILLIS));
+        boolean hasTimeout = resource != null && PostgresBranches.replaceNetworkTimeout(resource, 0, timeoutMillis);
+        try {
+            super.associate(connection, resource);
+        } finally {
+            if (hasTimeout) {
+                PostgresBranches.replaceNetworkTimeout(resource, timeoutMillis, 0);
+            }
         }
     }
 }

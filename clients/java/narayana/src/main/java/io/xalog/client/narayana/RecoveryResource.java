@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -23,14 +25,29 @@ final class RecoveryResource implements XAResource {
         T callResource(XAResource resource) throws XAException, SQLException;
     }
 
+    private static final long PROBE_TIMEOUT_MILLIS = 2000;
+
     private final Connector connector;
+    /** From a login's timeout until any login ends. */
+    private volatile boolean isSilent;
+    private volatile long nextProbeNanos;
 
     RecoveryResource(Connector connector) {
         this.connector = connector;
     }
 
-    /** A driver's login has no timeout by default, and a frozen server's kernel still accepts connections. */
+    /**
+     * A driver's login has no timeout by default, and a frozen server's kernel still accepts connections. Narayana's
+     * only thread scans again for each record of this database, so a silent one gets only a short, occasional wait.
+     */
     private XAConnection openConnection() throws SQLException {
+        long startNanos = System.nanoTime();
+        boolean isProbe = isSilent;
+        if (isProbe && startNanos - nextProbeNanos < 0) {
+            throw new SQLException("cannot open a connection for recovery: an earlier login has not ended yet");
+        }
+        nextProbeNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(PostgresBranches.XA_CALL_TIMEOUT_MILLIS);
+        AtomicBoolean hasEnded = new AtomicBoolean();
         CompletableFuture<XAConnection> result = new CompletableFuture<>();
         Thread thread = new Thread(() -> {
             try {
@@ -40,13 +57,19 @@ final class RecoveryResource implements XAResource {
                 }
             } catch (SQLException | RuntimeException failure) {
                 result.completeExceptionally(failure);
+            } finally {
+                hasEnded.set(true);
+                isSilent = false;
             }
         }, "xalog-recovery-login");
         thread.setDaemon(true);
         thread.start();
         try {
-            return result.orTimeout(PostgresBranches.XA_CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
+            return result.orTimeout(isProbe ? PROBE_TIMEOUT_MILLIS : PostgresBranches.XA_CALL_TIMEOUT_MILLIS,
+                    TimeUnit.MILLISECONDS).join();
         } catch (CompletionException failure) {
+            // If the login ends just after this test, the next probe corrects the flag.
+            isSilent = failure.getCause() instanceof TimeoutException && !hasEnded.get();
             throw new SQLException("cannot open a connection for recovery: " + failure.getCause(), failure.getCause());
         }
     }

@@ -25,8 +25,8 @@ use crate::{
     store_view::StoreView,
     xa::{
         commit_hold::CommitHolds, epoch_gaps::SessionEpochs, known_timelines::KnownTimelines,
-        resolver_groups::ResolverGroups, stale_mark::StaleMark, update::RecordWriter,
-        watermark::WatermarkProgress, xid_claims::XidClaims,
+        range_shares::RangeShares, resolver_groups::ResolverGroups, stale_mark::StaleMark,
+        update::RecordWriter, watermark::WatermarkProgress, xid_claims::XidClaims,
     },
 };
 
@@ -53,6 +53,7 @@ pub(crate) struct Node {
     pub scrubber: Scrubber,
     pub retention_clock: RetentionClock,
     pub watermark_progress: WatermarkProgress,
+    pub range_shares: RangeShares,
     pub resolver_groups: ResolverGroups,
     pub counters: Counters,
     pub recovery_report: RecoveryReport,
@@ -91,6 +92,7 @@ impl Node {
             counters: Default::default(),
             last_forget_sequence: AtomicU64::new(0),
             watermark_progress: Default::default(),
+            range_shares: Default::default(),
             resolver_groups: Default::default(),
             read_count: AtomicU64::new(0),
             lifetime: Default::default(),

@@ -290,7 +290,11 @@ impl Node {
         Ok(self.reply_at_log_end(Response::Forget(ForgetResponse {})))
     }
 
-    pub fn release_outcomes(&self, request: ReleaseOutcomesRequest) -> Result<Reply, RequestError> {
+    pub fn release_outcomes(
+        &self,
+        request: ReleaseOutcomesRequest,
+        permissions: CallerPermissions<'_>,
+    ) -> Result<Reply, RequestError> {
         let ReleaseOutcomesRequest { format_id, start_id, end_id, defers_sync, .. } = request;
         let sync_mode = SyncMode::from_flag(defers_sync);
         let (first, range) = parse_release_bounds(format_id, &start_id, &end_id)?;
@@ -303,7 +307,7 @@ impl Node {
             Some(Coverage::Expired { .. }) => self.finish_expired_range(&first, &range)?,
             None => {
                 let limit = get_range_count_limit(self.get_store_view(), parse_start_time_ms(&first)?);
-                self.release_range(&first, range, limit, sync_mode)?;
+                self.release_range(&first, range, limit, sync_mode, permissions)?;
             }
         }
         Ok(Reply {
@@ -330,6 +334,7 @@ impl Node {
         range: KeyRange,
         limit: usize,
         sync_mode: SyncMode,
+        permissions: CallerPermissions<'_>,
     ) -> Result<(), RequestError> {
         self.space.check_last_segment(&self.log)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[], None);
@@ -346,6 +351,10 @@ impl Node {
         }
         if !is_merged {
             self.space.admit_disjoint_range(&self.log)?;
+            if let Some(permissions) = permissions {
+                let limit = self.options.limits.max_released_range_count;
+                self.range_shares.admit_range(permissions, range_count, limit)?;
+            }
         }
         append_with_mode(&self.log, &mut shards[0], &record, None, sync_mode);
         for shard in &mut shards {

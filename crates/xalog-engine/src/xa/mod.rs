@@ -35,6 +35,7 @@ mod lost_decisions;
 pub mod outcome_owners;
 pub mod prefetch;
 pub mod queries;
+pub mod range_shares;
 pub mod read_barrier;
 mod release_bounds;
 mod rename;
@@ -115,7 +116,7 @@ impl Node {
             }
             Request::Read(request) => self.read(request, origin).await,
             Request::ReleaseOutcomes(request) => {
-                self.release_outcomes(Box::pin(self.include_unused_gap(request)).await)
+                self.release_outcomes(Box::pin(self.include_unused_gap(request)).await, permissions)
             }
             Request::GetStoreInfo(request) => self.get_store_info(request).await,
             Request::GetBranch(request) => self.get_branch(request, permissions).await,

@@ -110,13 +110,24 @@ async fn releases_of_another_application_expire_no_running_series() {
     assert_eq!(node.get_state(node.create_owner(-600_000).create_xid(0)).await, Ok(BranchState::Unspecified));
 }
 
+async fn check_room_for_ranges(range_count: u128) {
+    let node = fill_released_ranges(1000).await;
+    for random_bits in 0..range_count {
+        let release = create_release(&Owner { random_bits, ..node.create_owner(0) });
+        assert_eq!(send_request(&node, "a", release).await, None, "another application has taken the ranges");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn releases_of_another_application_leave_room_for_ranges() {
+    check_room_for_ranges(30).await;
+}
+
 /// An open bug: see `journal/bugs/applications-share-the-released-ranges.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another application has taken every range")]
-async fn releases_of_another_application_leave_room_for_ranges() {
-    let node = fill_released_ranges(1000).await;
-    let refusal = send_request(&node, "a", create_release(&node.create_owner(0))).await;
-    assert_eq!(refusal, None, "another application has taken every range");
+#[should_panic(expected = "another application has taken the ranges")]
+async fn releases_of_another_application_leave_an_equal_share_of_the_ranges() {
+    check_room_for_ranges(300).await;
 }
 
 #[tokio::test(start_paused = true)]

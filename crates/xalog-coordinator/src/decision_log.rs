@@ -8,7 +8,10 @@ use std::{
 use foldhash::HashMap;
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
-use xalog_log::{Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+use xalog_log::{
+    Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log, create_log_in_format,
+    format::MIN_ACTIVE_FORMAT,
+};
 use xalog_platform::Environment;
 use xalog_proto::HistoryPoint;
 
@@ -196,6 +199,14 @@ pub(crate) fn replay_log(
         epochs.set_finished_ids(ids_by_epoch);
     }
     Ok((log, state))
+}
+
+/// Creates a log in `directory` that the previous release can open too, unless there is one. Blocks.
+pub(crate) fn create_compatible_log(environment: &Environment, directory: &Path) -> Result<(), LogError> {
+    match create_log_in_format(environment, &get_log_directory(directory), MIN_ACTIVE_FORMAT) {
+        Err(LogError::NotEmpty(_)) => Ok(()),
+        result => result.map(drop),
+    }
 }
 
 /// Opens the log in `directory` for appending, after creating it if there is none. Blocks.

@@ -10,8 +10,19 @@ use crate::{Decision, StoreKey};
 pub enum OpenError {
     #[error("{0}")]
     InvalidArgument(String),
-    #[error("cannot open the decision log: {0}")]
+    #[error("cannot open the decision log: {0}{advice}", advice = get_copy_advice(.0))]
     Log(LogError),
+}
+
+/// A copy that has read the segments before the synced position equals a log that has lost its last batches.
+fn get_copy_advice(error: &LogError) -> &'static str {
+    match error {
+        LogError::Corrupted { reason, .. } if reason.contains("synced") => {
+            "; only if the directory was copied while its coordinator ran, delete decisions/synced, which may be newer \
+             than the segments"
+        }
+        _ => "",
+    }
 }
 
 impl From<LogError> for OpenError {

@@ -17,7 +17,7 @@ use xalog_proto::HistoryPoint;
 
 use crate::{
     CoordinatorId, CoordinatorOptions, OpenError, StoreKey, TransactionError,
-    decision_log::{LoggedState, Record, open_log, replay_log},
+    decision_log::{LoggedState, Record, create_compatible_log, open_log, replay_log},
     discovery::run_endpoint,
     endpoint::{ConfiguredEndpoint, list_endpoints},
     epochs::EpochHistory,
@@ -204,6 +204,16 @@ impl Coordinator {
             tasks.spawn(run_endpoint(shared.clone(), node_index));
         }
         Ok(Self(Arc::new(Owner { shared, tasks: tasks.into() })))
+    }
+
+    /// Creates an empty decision log in `directory`, unless it has one, in the format of the previous release. It is for a
+    /// tool that replaces the lost log of an application, which may not be upgraded yet.
+    pub async fn create_compatible_log(directory: &Path) -> Result<(), OpenError> {
+        let directory = directory.to_owned();
+        Ok(run_blocking(Environment::from_os(), move |environment| {
+            create_compatible_log(environment, &directory)
+        })
+        .await?)
     }
 
     /// The endpoints at which a stopped coordinator last saw its stores other than `retired_stores`, and those

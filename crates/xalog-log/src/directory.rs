@@ -26,7 +26,7 @@ use crate::{
     checksum_seed::ChecksumSeed,
     error::{IoAction, IoContext, LogError, retry_failed_read},
     exchanged_file::replace_by_exchange,
-    format::MIN_ACTIVE_FORMAT,
+    format::{MIN_ACTIVE_FORMAT, get_max_format},
     hard_links::COPY_SEGMENT,
     history::History,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
@@ -50,6 +50,15 @@ pub enum ReadError {
 
 /// Creates an empty log in `directory`, which must be missing or empty.
 pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId, LogError> {
+    create_log_in_format(environment, directory, get_max_format())
+}
+
+/// [`create_log`] for a log that a release with `format` as its newest must open.
+pub fn create_log_in_format(
+    environment: &Environment,
+    directory: &Path,
+    format: u32,
+) -> Result<StoreId, LogError> {
     let file_system = &*environment.file_system;
     file_system.create_directory(directory).with_path(IoAction::Create, directory)?;
     let _lock = lock_directory(file_system, directory)?;
@@ -68,7 +77,7 @@ pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId
     let generate_random = || environment.scheduler.generate_random();
     let store_id =
         StoreId((u128::from(generate_random()) << 64 | u128::from(generate_random())).to_be_bytes());
-    let mut manifest = Manifest::new(store_id);
+    let mut manifest = Manifest::create_in_format(store_id, format);
     manifest.set_creation_time(environment.scheduler.get_unix_time_ms());
     metadata_file::replace(file_system, &manifest_path, &manifest.encode_file())?;
     let identity = Identity { store_id, salt: generate_random() };

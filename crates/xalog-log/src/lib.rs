@@ -40,7 +40,7 @@ mod watermark;
 mod writer;
 
 pub use checksum_seed::ChecksumSeed;
-pub use directory::{LogDirectory, ReadError, create_log};
+pub use directory::{LogDirectory, ReadError, create_log, create_log_in_format};
 pub use epoch_rounds::EpochRounds;
 pub use error::{IoAction, IoContext, LogError, is_resource_exhausted, is_storage_full, retry_failed_read};
 pub use follower::{FollowerLog, GROUP_FILE_NAME};

@@ -99,6 +99,10 @@ impl Incarnation {
 impl Manifest {
     /// A new store has the newest format.
     pub fn new(store_id: StoreId) -> Self {
+        Self::create_in_format(store_id, get_max_format())
+    }
+
+    pub(crate) fn create_in_format(store_id: StoreId, format: u32) -> Self {
         let mut manifest = Self {
             store_id,
             segments: Default::default(),
@@ -106,10 +110,10 @@ impl Manifest {
             next_sealed_number: 0,
             synced_sequence: 0,
             incarnations: Vec::new(),
-            properties: [(CREATION_VERSION_PROPERTY.into(), get_max_format().to_string())].into(),
+            properties: [(CREATION_VERSION_PROPERTY.into(), format.to_string())].into(),
             timelines: Timelines::default(),
         };
-        manifest.raise_active_format(get_max_format());
+        manifest.raise_active_format(format);
         manifest
     }
 

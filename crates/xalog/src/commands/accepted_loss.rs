@@ -8,7 +8,10 @@ use xalog_client::{AdminClient, Client, ClientOptions};
 use xalog_coordinator::{Coordinator, CoordinatorOptions, StoreKey};
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
-use crate::{commands::fleet_backup::check_restored_cuts, exit_status::ExitStatus};
+use crate::{
+    commands::{fleet_backup::check_restored_cuts, status::check_group_timelines},
+    exit_status::ExitStatus,
+};
 
 /// Such a store would present its branches as evidence, although it may have lost their decisions.
 async fn has_unaccepted_loss(client: &Client, point: HistoryPoint) -> Result<bool> {
@@ -40,6 +43,7 @@ pub async fn check_accepted_losses(
     };
     let responses = try_join_all(endpoints.iter().zip(store_ids.iter().copied()).map(query_store)).await;
     let responses = responses.context("cannot check that every store serves the same cut")?;
+    try_join_all(endpoints.iter().map(|endpoint| check_group_timelines(endpoint, client_options))).await?;
     let stores = || endpoints.iter().map(String::as_str).zip(&responses);
     let nodes = stores().map(|(endpoint, (status, _))| (endpoint, status));
     let unchecked_node = nodes.clone().find(|(_, status)| status.timeline.is_none());

@@ -219,6 +219,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         check_accepted_losses(directory, &endpoints, &mut options, &client_options, arguments.timeout)
             .await?;
     }
+    if options.coordinator_id.is_some() {
+        Coordinator::create_compatible_log(directory).await.map_err(convert_open_error)?;
+    }
     let coordinator = Coordinator::open(directory, &endpoints, options).await.map_err(convert_open_error)?;
     let report = coordinator.recover(arguments.timeout).await;
     coordinator.close().await;

@@ -235,6 +235,16 @@ fn check_member_timelines(nodes: &[(&str, &NodeStatus)]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// [`check_member_timelines`] for the members of `endpoint` that answer.
+pub(super) async fn check_group_timelines(endpoint: &str, options: &ClientOptions) -> anyhow::Result<()> {
+    let (addresses, results) = query_members(endpoint, options).await?;
+    let nodes = addresses
+        .iter()
+        .zip(&results)
+        .filter_map(|(address, result)| Some((address.trim(), result.as_ref().ok()?)));
+    check_member_timelines(&Vec::from_iter(nodes))
+}
+
 /// Returns the addresses of `endpoint` and their results. Adds a leader that has replaced a listed member.
 async fn query_members(
     endpoint: &str,

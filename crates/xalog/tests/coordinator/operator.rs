@@ -186,3 +186,36 @@ async fn resolve_accepts_the_data_loss_of_the_last_member_of_a_group() {
     }
     setup.resolve(0, &["--accept-data-loss", &store_key, "--endpoints", &endpoints.join(",")]);
 }
+
+#[test]
+fn resolve_replaces_a_lost_log_in_the_format_of_the_previous_release() {
+    let setup = Setup::start();
+    let endpoints = setup.cluster.get_endpoints().join(",");
+    for _ in 0..2 {
+        setup.resolve(0, &["--coordinator-id", "0123456789abcdef", "--endpoints", &endpoints]);
+        for name in [xalog_log::IDENTITY_FILE_NAME, xalog_log::MANIFEST_FILE_NAME] {
+            let bytes = fs::read(setup.coordinator_directory.join("decisions").join(name)).unwrap();
+            assert_eq!(xalog_log::metadata_file::peek_version(&bytes), Some(4), "{name}");
+        }
+    }
+}
+
+#[test]
+fn resolve_names_the_remedy_for_a_copy_whose_synced_position_is_newer_than_its_segments() {
+    let setup = Setup::start();
+    setup.start_coordinator(Some("booking")).advance_to(Step::Logged);
+    let log_directory = setup.coordinator_directory.join("decisions");
+    let synced_path = log_directory.join(xalog_log::SYNCED_POSITION_FILE_NAME);
+    let list_paths = || fs::read_dir(&log_directory).unwrap().map(|entry| entry.unwrap().path());
+    let earlier_files = Vec::from_iter(
+        list_paths().filter(|path| *path != synced_path).map(|path| (fs::read(&path).unwrap(), path)),
+    );
+    setup.resolve(0, &[]);
+    list_paths().filter(|path| *path != synced_path).for_each(|path| fs::remove_file(path).unwrap());
+    earlier_files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    let output = setup.run_resolve(&[]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("delete decisions/synced"), "{output:?}");
+    fs::remove_file(synced_path).unwrap();
+    setup.resolve(0, &[]);
+    setup.assert_presence("booking", true);
+}

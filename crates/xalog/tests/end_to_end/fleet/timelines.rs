@@ -798,7 +798,19 @@ async fn status_fails_while_a_group_serves_without_the_restore_of_one_member() {
         stdout.contains("joining") && stdout.contains("serving")
     })
     .await;
-    check_group().assert_failure(8, &format!("{} was restored", group.members[0].get_endpoint()));
+    let expected_message = format!("{} was restored", group.members[0].get_endpoint());
+    check_group().assert_failure(8, &expected_message);
+    let directory_flag = format!("--directory={}", group.directory.path().join("coordinator").display());
+    let loss_flag = format!("--accept-data-loss={}", group.members[0].read_store_id().unwrap());
+    let arguments = [
+        "resolve",
+        &directory_flag,
+        "--coordinator-id=0123456789abcdef",
+        "--endpoints",
+        &group.get_endpoint(),
+    ];
+    run_xalog(&arguments).assert_success();
+    run_xalog(&["resolve", &directory_flag, &loss_flag]).assert_failure(8, &expected_message);
 }
 
 #[tokio::test]

@@ -1,9 +1,9 @@
 //! Timeouts of S3 requests. The default of `object_store` is 30 s for a whole request, which concurrent transfers on a
 //! slow link all exceed together.
 //!
-//! A download times out when it receives nothing. Socket buffers hide the progress of an upload, so that has a timeout
-//! which grows with its size and with the number of uploads that share the link. `reqwest` also sets
-//! `TCP_USER_TIMEOUT` to 30 s, which ends any upload whose bytes are not acknowledged.
+//! A download times out when it receives nothing. An upload does when its socket accepts nothing. Buffers hide the
+//! rest of its progress, so it first has a time which grows with its size and with the number of uploads that share the
+//! link. `reqwest` also sets `TCP_USER_TIMEOUT` to 30 s, which ends any upload whose bytes are not acknowledged.
 
 use std::{
     io,
@@ -14,14 +14,17 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use object_store::{
-    ClientConfigKey, ClientOptions,
+    ClientConfigKey, ClientOptions, PutPayload,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-        ReqwestConnector,
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
+        HttpService, ReqwestConnector,
     },
 };
 use tokio::time::sleep;
+
+use crate::storage::UPLOAD_SLICE_SIZE;
 
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
 /// In bytes per second, for all uploads together.
@@ -53,10 +56,34 @@ impl Default for Uplink {
     }
 }
 
+/// The slices of a request's body. `object_store` accepts no stream as a body, so only their reference counts show how
+/// far `hyper` has come: it clones each slice into its queue, and drops it once the socket has accepted it.
+#[derive(Default)]
+struct UploadProgress(PutPayload);
+
+impl UploadProgress {
+    /// Replaces the body by a copy with one allocation for each slice.
+    async fn track_request(request: &mut HttpRequest) -> Result<Self, HttpError> {
+        let body = HttpResponseBody::new(request.body().clone()).bytes().await?;
+        let slices = PutPayload::from_iter(body.chunks(UPLOAD_SLICE_SIZE).map(Bytes::copy_from_slice));
+        *request.body_mut() = slices.clone().into();
+        Ok(Self(slices))
+    }
+
+    fn find_queued_index(&self) -> Option<usize> {
+        self.0.as_ref().iter().position(|slice| !slice.is_unique())
+    }
+}
+
 impl Uplink {
     /// Returns `None` once `upload` has had the time for `byte_count` at its share of the minimum rate, and then
-    /// [`INACTIVITY_TIMEOUT`].
-    async fn run_upload<T>(&self, byte_count: u64, upload: impl Future<Output = T>) -> Option<T> {
+    /// [`INACTIVITY_TIMEOUT`] without a change of `progress`.
+    async fn run_upload<T>(
+        &self,
+        byte_count: u64,
+        progress: &UploadProgress,
+        upload: impl Future<Output = T>,
+    ) -> Option<T> {
         let (counter, start_rate) = (self.upload_counter.clone(), self.min_rate.load(Relaxed));
         let count_uploads = || Arc::strong_count(&counter) as u64 - 1;
         let wait_for_timeout = async {
@@ -66,7 +93,12 @@ impl Uplink {
                 let share = self.min_rate.load(Relaxed).div_ceil(count_uploads());
                 remaining_bytes = remaining_bytes.saturating_sub(share);
             }
-            sleep(INACTIVITY_TIMEOUT).await;
+            let (mut queued_index, mut idle_seconds) = (progress.find_queued_index(), 0);
+            while idle_seconds < INACTIVITY_TIMEOUT.as_secs() {
+                sleep(Duration::from_secs(1)).await;
+                let earlier_index = std::mem::replace(&mut queued_index, progress.find_queued_index());
+                idle_seconds = if queued_index == earlier_index { idle_seconds + 1 } else { 0 };
+            }
         };
         let start_time = tokio::time::Instant::now();
         tokio::select! {
@@ -90,16 +122,17 @@ impl Uplink {
 
 #[async_trait::async_trait]
 impl HttpService for TimeoutService {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let byte_count = request.body().content_length() as u64;
         if byte_count == 0 {
             return self.download_client.execute(request).await;
         }
+        let progress = UploadProgress::track_request(&mut request).await?;
         let upload = async {
             let (head, body) = self.upload_client.execute(request).await?.into_parts();
             Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
         };
-        self.uplink.run_upload(byte_count, upload).await.unwrap_or_else(|| {
+        self.uplink.run_upload(byte_count, &progress, upload).await.unwrap_or_else(|| {
             let error = io::Error::other(format!("the upload of {byte_count} bytes timed out"));
             Err(HttpError::new(HttpErrorKind::Timeout, error))
         })
@@ -125,7 +158,7 @@ impl HttpConnector for TimeoutConnector {
 mod tests {
     use futures::future::{join_all, pending};
     use tokio::{
-        io::{copy, sink},
+        io::{AsyncReadExt, copy, sink},
         net::TcpListener,
         time::Instant,
     };
@@ -158,10 +191,63 @@ mod tests {
         assert!(received_byte_count < BYTE_COUNT as u64, "{received_byte_count}");
     }
 
+    #[tokio::test]
+    async fn the_queued_slice_follows_what_the_server_has_read() {
+        const BYTE_COUNT: usize = 128 << 20;
+        #[expect(deprecated, reason = "it only lacks post-quantum key exchange")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = ReqwestConnector::default()
+            .connect(&ClientOptions::new().with_allow_http(true).with_timeout_disabled())
+            .unwrap();
+        let mut request = HttpRequest::new(vec![0; BYTE_COUNT].into());
+        *request.method_mut() = "PUT".parse().unwrap();
+        *request.uri_mut() = format!("http://{}/object", listener.local_addr().unwrap()).parse().unwrap();
+        let progress = UploadProgress::track_request(&mut request).await.unwrap();
+        assert_eq!(progress.find_queued_index(), None);
+        let read_half = async {
+            let mut socket = listener.accept().await.unwrap().0.take(BYTE_COUNT as u64 / 2);
+            copy(&mut socket, &mut sink()).await.unwrap();
+            while progress.find_queued_index().is_none() {
+                tokio::task::yield_now().await;
+            }
+            progress.find_queued_index()
+        };
+        tokio::select! {
+            result = client.execute(request) => panic!("the upload has ended: {result:?}"),
+            index = read_half => assert!(index >= Some(BYTE_COUNT / 2 / UPLOAD_SLICE_SIZE - 1), "{index:?}"),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_times_out_only_once_its_socket_accepts_no_slice() {
+        for (stalled_index, expected_result) in [(None, Some(())), (Some(100), None)] {
+            let mut request = HttpRequest::new(vec![0; 3 << 20].into());
+            let progress = UploadProgress::track_request(&mut request).await.unwrap();
+            let send_slices = async {
+                for (index, _queued_slice) in progress.0.iter().cloned().enumerate() {
+                    sleep(Duration::from_secs(if Some(index) == stalled_index { 32 } else { 2 })).await;
+                }
+            };
+            assert_eq!(Uplink::default().run_upload(3 << 20, &progress, send_slices).await, expected_result);
+        }
+    }
+
+    impl Uplink {
+        /// The socket's buffer hides all progress.
+        async fn run_buffered_upload<T>(
+            &self,
+            byte_count: u64,
+            upload: impl Future<Output = T>,
+        ) -> Option<T> {
+            self.run_upload(byte_count, &UploadProgress::default(), upload).await
+        }
+    }
+
     /// Returns how many of 16 parts succeed, which share a link of `bit_rate`.
     async fn count_uploaded_parts(uplink: &Uplink, bit_rate: u64) -> usize {
         let duration = Duration::from_secs(16 * PART_SIZE * 8 / bit_rate);
-        join_all((0..16).map(|_| uplink.run_upload(PART_SIZE, sleep(duration))))
+        join_all((0..16).map(|_| uplink.run_buffered_upload(PART_SIZE, sleep(duration))))
             .await
             .iter()
             .flatten()
@@ -185,7 +271,7 @@ mod tests {
         let uplink = Uplink::default();
         for (byte_count, expected_seconds) in [(100, 31), (PART_SIZE, 31), (PART_SIZE, 32)] {
             let start_time = Instant::now();
-            assert_eq!(uplink.run_upload(byte_count, pending::<()>()).await, None);
+            assert_eq!(uplink.run_buffered_upload(byte_count, pending::<()>()).await, None);
             assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
         }
     }
@@ -194,12 +280,12 @@ mod tests {
     async fn a_chunk_without_a_response_times_out_soon_beside_parts_without_one() {
         let uplink = Uplink::default();
         // Neither a small upload's timeout nor its success lowers the rate.
-        uplink.run_upload(100, pending::<()>()).await;
-        uplink.run_upload(256 << 10, async {}).await;
+        uplink.run_buffered_upload(100, pending::<()>()).await;
+        uplink.run_buffered_upload(256 << 10, async {}).await;
         let start_time = Instant::now();
         tokio::select! {
-            _ = join_all((0..16).map(|_| uplink.run_upload(PART_SIZE, pending::<()>()))) => {}
-            _ = uplink.run_upload(1 << 20, pending::<()>()) => {}
+            _ = join_all((0..16).map(|_| uplink.run_buffered_upload(PART_SIZE, pending::<()>()))) => {}
+            _ = uplink.run_buffered_upload(1 << 20, pending::<()>()) => {}
         }
         assert_eq!(start_time.elapsed().as_secs(), 35);
     }
@@ -208,9 +294,9 @@ mod tests {
     async fn a_single_upload_completes_on_a_slow_link() {
         let uplink = Uplink::default();
         for _ in 0..7 {
-            uplink.run_upload(3 << 20, sleep(Duration::from_secs(79))).await;
+            uplink.run_buffered_upload(3 << 20, sleep(Duration::from_secs(79))).await;
         }
-        assert_eq!(uplink.run_upload(3 << 20, sleep(Duration::from_secs(79))).await, Some(()));
+        assert_eq!(uplink.run_buffered_upload(3 << 20, sleep(Duration::from_secs(79))).await, Some(()));
     }
 
     #[tokio::test(start_paused = true)]
@@ -218,7 +304,7 @@ mod tests {
         let uplink = Uplink::default();
         assert_eq!(count_uploaded_parts(&uplink, 1_000_000_000).await, 16);
         let start_time = Instant::now();
-        assert_eq!(uplink.run_upload(PART_SIZE, pending::<()>()).await, None);
+        assert_eq!(uplink.run_buffered_upload(PART_SIZE, pending::<()>()).await, None);
         assert_eq!(start_time.elapsed().as_secs(), 31);
         assert_eq!(count_uploaded_parts(&uplink, 1_000_000_000).await, 16);
         for _ in 0..3 {

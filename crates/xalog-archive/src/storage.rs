@@ -31,7 +31,7 @@ use crate::{
 
 const MAGIC: &[u8] = b"XALOGARC";
 /// `hyper` queues up to 16 slices of a body, and sends those even after a timeout, which would starve the next attempt.
-const UPLOAD_SLICE_SIZE: usize = 16 << 10;
+pub(crate) const UPLOAD_SLICE_SIZE: usize = 16 << 10;
 const HEADER_SIZE: usize = MAGIC.len() + 8 + 4;
 const VERSION: u32 = 1;
 /// Callers report a longer outage, and the archiver then starts its round again.

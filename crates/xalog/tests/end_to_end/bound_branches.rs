@@ -94,14 +94,25 @@ async fn the_node_limits_the_branch_timeout() {
     assert_refused(branch.prepare(Vec::new()).await, ErrorCode::AlreadyDecided);
 }
 
+async fn read_and_commit_over_slow_link(value_length: usize, time_per_byte: Duration) {
+    let node = TestNode::start();
+    try_put(&node.create_client(), "document", vec![0; value_length]).await.unwrap();
+    let endpoint = delaying_proxy::start_proxy(node.process.get_endpoint(), Duration::ZERO, time_per_byte);
+    let client = Client::new(&endpoint, build_client_options()).unwrap();
+    let mut branch = create_branch(&client, "reader").with_stream_binding();
+    branch.execute(vec![get("document")]).await.expect("the branch is lost");
+    branch.execute_and_commit(vec![put("total", "1")]).await.expect("the branch is lost");
+}
+
 /// The node's ping waits in the proxy for over 3 s, and the response is too small for a window update.
 #[tokio::test]
 async fn a_client_keeps_its_branch_while_a_large_response_crosses_a_slow_link() {
-    let node = TestNode::start();
-    try_put(&node.create_client(), "document", vec![0; 3_900_000]).await.unwrap();
-    let endpoint = delaying_proxy::start_throttling_proxy(node.process.get_endpoint());
-    let client = Client::new(&endpoint, build_client_options()).unwrap();
-    let mut branch = create_branch(&client, "reader").with_stream_binding();
-    branch.execute(vec![get("document")]).await.unwrap();
-    branch.execute_and_commit(vec![put("total", "1")]).await.unwrap();
+    read_and_commit_over_slow_link(3_900_000, Duration::from_micros(1)).await;
+}
+
+/// See `journal/bugs/slow-link-rolls-back-live-branch.md`.
+#[tokio::test]
+#[should_panic(expected = "the branch is lost")]
+async fn a_client_keeps_its_branch_while_one_frame_takes_several_seconds() {
+    read_and_commit_over_slow_link(600_000, Duration::from_micros(40)).await;
 }

@@ -20,7 +20,7 @@ pub fn start_throttling_proxy(endpoint: String) -> String {
     start_proxy(endpoint, Duration::ZERO, Duration::from_micros(1))
 }
 
-fn start_proxy(endpoint: String, delay: Duration, time_per_byte: Duration) -> String {
+pub fn start_proxy(endpoint: String, delay: Duration, time_per_byte: Duration) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let proxy_endpoint = listener.local_addr().unwrap().to_string();
     let forward_bytes = move |input: &TcpStream, output: &TcpStream, delay: Duration| {

@@ -6,7 +6,6 @@
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use crate::{
     StoreKey,
@@ -58,15 +57,20 @@ impl FinishedIds {
 }
 
 impl Shared {
-    /// Covers every transaction that has finished before this call. `logged_ids` is the previous record.
-    ///
-    /// A full or stalled log must not make the nodes keep every outcome. A missing record only adds doubt.
-    pub(super) async fn log_finished_ids(&self, logged_ids: &mut Option<FinishedIds>) {
+    /// Returns whether a durable record covers every transaction that has finished before this call. Nothing may be
+    /// released otherwise. `logged_ids` is the previous durable record.
+    pub(super) async fn log_finished_ids(&self, logged_ids: &mut Option<FinishedIds>) -> bool {
         let ids = FinishedIds::from_table(&self.table);
-        if logged_ids.as_ref() != Some(&ids) && self.can_log_commits() {
-            let sequence = self.log.append(&Record::encode_finished_ids(logged_ids.insert(ids))).sequence;
-            let _ = timeout(self.options.request_timeout, self.log.wait_until_durable(sequence)).await;
+        if logged_ids.as_ref() == Some(&ids) {
+            return true;
         }
+        if !self.can_log_commits() {
+            return false;
+        }
+        let sequence = self.log.append(&Record::encode_finished_ids(&ids)).sequence;
+        let is_durable = self.log.wait_until_durable(sequence).await.is_ok();
+        *logged_ids = is_durable.then_some(ids);
+        is_durable
     }
 
     /// Returns those of `stores` that have released `id` without this log's knowledge, unless one has its rollback.

@@ -154,7 +154,9 @@ pub(crate) async fn run_release_timer(shared: Arc<Shared>, interval: Duration) {
         }
         (released_sequence, skipped_count) = (end.sequence, 0);
         let releases = list_releasable_ranges(&shared, end, |ranges| omit_short_ranges(ranges, settled_end));
-        shared.log_finished_ids(&mut logged_ids).await;
+        if !shared.log_finished_ids(&mut logged_ids).await {
+            continue;
+        }
         for (store, ranges) in releases {
             *store.releasable_ranges.lock() = Some(ranges);
             store.work_signal.notify_one();

@@ -87,3 +87,25 @@ async fn logged_decisions_survive_a_power_loss_at_any_write_or_compaction_step()
         second.close().await;
     }
 }
+
+/// The next run would take such a release for the proof that its log is a copy.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_outcome_is_released_while_the_log_cannot_record_it() {
+    let (cluster, disk) = (Cluster::start(2).await, SimulatedDisk::new(1));
+    let environment = Environment { file_system: disk.get_file_system(), ..Environment::from_os() };
+    let endpoints = cluster.get_endpoints();
+    let opening =
+        Coordinator::open_in(environment, "/coordinator".as_ref(), &endpoints, build_release_options());
+    let coordinator = opening.await.unwrap();
+    let (earlier, later) =
+        (prepare_puts(&coordinator, 0..2, "a").await, prepare_puts(&coordinator, 0..2, "b").await);
+    let (earlier_xid, later_xid) = (earlier.get_xid(), later.get_xid());
+    earlier.rollback().await.unwrap();
+    cluster.nodes[0].wait_for_release(&earlier_xid).await;
+
+    disk.crash_process();
+    later.rollback().await.unwrap();
+    // Many rounds of releases.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.list_states(&later_xid).await, [RolledBack; 2]);
+}

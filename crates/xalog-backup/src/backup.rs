@@ -376,13 +376,19 @@ fn open_source_replica(overlay: &Environment, backup_directory: &Path) -> Result
     Replica::open(overlay, backup_directory)
 }
 
-/// Opens a backup as the source of a restore. `overlay` keeps the directory unchanged.
+/// Opens one store of a fleet's backup as the source of a restore, without changing the directory.
 pub(crate) fn open_backup(
-    overlay: &Environment,
+    environment: &Environment,
     backup_directory: &Path,
-    expected_tip: Option<BackupTip>,
+    expected_tip: BackupTip,
 ) -> Result<(Arc<Replica>, FileSet)> {
-    let replica = open_source_replica(overlay, backup_directory)?;
+    let replica = open_source_replica(&OfflineStore::create_salvage_overlay(environment), backup_directory)?;
+    let replica = open_padded_replica(environment, replica, backup_directory)?;
+    describe_backup(&replica, expected_tip.into()).map(|file_set| (replica, file_set))
+}
+
+fn describe_backup(replica: &Replica, expected_tip: Option<BackupTip>) -> Result<FileSet> {
+    let backup_directory = &replica.files.data_directory;
     let file_set = replica.describe_store()?;
     let tip = (file_set.identity.store_id, file_set.tip.incarnation, file_set.tip.sequence);
     if let Some(expected_tip) = expected_tip.filter(|expected_tip| *expected_tip != tip) {
@@ -391,16 +397,16 @@ pub(crate) fn open_backup(
         });
         fail!(Incomplete, "{backup_directory:?} ends at {found}, but the fleet's cut is at {expected}");
     }
-    Ok((replica, file_set))
+    Ok(file_set)
 }
 
-/// Fails if a restore would refuse the backup. Finishes an interrupted run in `overlay`, as a restore does.
+/// Fails if the backup's log does not open, or ends at another tip. Finishes an interrupted run in `overlay`, as a restore does.
 pub fn check_backup(
     overlay: &Environment,
     backup_directory: &Path,
     expected_tip: Option<BackupTip>,
 ) -> Result<()> {
-    open_backup(overlay, backup_directory, expected_tip).map(drop)
+    describe_backup(&*open_source_replica(overlay, backup_directory)?, expected_tip).map(drop)
 }
 
 /// [`check_backup`] for a directory of any role. In `overlay`, it then has the files that its next process sees.

@@ -13,7 +13,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
-use xalog_engine::{Engine, EngineOptions, Failure, RecoveryProgress, offline::OfflineStore};
+use xalog_engine::{Engine, EngineOptions, Failure, RecoveryProgress};
 use xalog_log::{Cut, Incarnation, Log, Manifest, StoreId};
 use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response};
@@ -101,9 +101,8 @@ impl CutSource for Path {
     type Error = ReplicationError;
 
     async fn open_file_set(&self, environment: &Environment, cut: &StoreCut) -> Result<(Link, FileSet)> {
-        let overlay = OfflineStore::create_salvage_overlay(environment);
         let (source, file_set) =
-            open_backup(&overlay, self, Some((cut.store_id, cut.incarnation, cut.last_sequence)))?;
+            open_backup(environment, self, (cut.store_id, cut.incarnation, cut.last_sequence))?;
         Ok((source.connect(), file_set))
     }
 }

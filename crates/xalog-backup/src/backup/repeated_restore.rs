@@ -40,7 +40,7 @@ async fn replace_batches(replica: &Arc<Replica>, source: &Link, file_set: &FileS
             // A batch that the source cannot supply stays damaged, and the caller reports it.
             let is_written = written_offset != Some(location.offset)
                 && match source.call(Request::ReadBatch { location }).await {
-                    Ok(bytes) => replica.overwrite_damaged_batch(location, &bytes)?,
+                    Ok(bytes) => replica.overwrite_from_origin(location, &bytes)?,
                     Err(_) => false,
                 };
             written_offset = Some(location.offset);

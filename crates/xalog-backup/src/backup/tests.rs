@@ -270,8 +270,17 @@ async fn a_torn_group_of_batches_is_no_damage() {
 
 /// Returns a disk with a backup that has a branch in doubt, and a function that restores it with a commit.
 async fn create_fleet_backup() -> (SimulatedDisk, impl AsyncFn(&SimulatedDisk) -> Result<Vec<String>>) {
-    let (source_disk, initial_disk) = (create_source(1).await, SimulatedDisk::new(2));
+    let source_disk = create_source(1).await;
     let xid = execute_branch(&source_disk, "in-doubt", 1, Completion::Prepare).await;
+    back_up_fleet_store(source_disk, xid).await
+}
+
+/// The restore commits `xid`.
+async fn back_up_fleet_store(
+    source_disk: SimulatedDisk,
+    xid: Xid,
+) -> (SimulatedDisk, impl AsyncFn(&SimulatedDisk) -> Result<Vec<String>>) {
+    let initial_disk = SimulatedDisk::new(2);
     let summary = back_up_to_disk(&open_source(&source_disk), &initial_disk).await.unwrap().summary;
     let path = Path::new(DATA_DIRECTORY);
     let restore_to_disk = async move |disk: &SimulatedDisk| {
@@ -472,6 +481,67 @@ async fn a_repeated_restore_repairs_a_store_whose_loss_is_accepted_and_refuses_a
         repair_count += 1;
     }
     assert!(repair_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_restore_reports_a_missing_segment_and_a_repetition_fills_it() {
+    let source_disk = create_source(1).await;
+    // The checkpoint must follow the first segment.
+    for index in 0..20 {
+        write_rows(&source_disk, &format!("{index:0>60}"), 5000).await;
+    }
+    let xid = execute_branch(&source_disk, "in-doubt", 1, Completion::Prepare).await;
+    let (disk, restore_fleet_store) = back_up_fleet_store(source_disk, xid).await;
+    let path = Path::new(BACKUP_DIRECTORY).join("log/head-000000000000.segment");
+    let bytes = disk.read_file(&path);
+    disk.delete_file(&path);
+    assert_eq!(restore_fleet_store(&disk).await.unwrap(), ["head-000000000000.segment"]);
+    disk.write_file(&path, &bytes);
+    assert_eq!(restore_fleet_store(&disk).await.unwrap(), [""; 0]);
+}
+
+/// An open bug: see `journal/bugs/transient-read-error-damages-restored-store.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repeated restore keeps the damage")]
+async fn a_repeated_restore_repairs_a_counter_whose_holder_the_first_has_committed() {
+    const INITIAL_VALUE: i64 = 0x0123_4567_89ab_cdef;
+    let (source_disk, progress) = (create_source(1).await, RecoveryProgress::default());
+    let path = Path::new(DATA_DIRECTORY);
+    let engine =
+        Engine::open(create_environment(&source_disk), path, EngineOptions::default(), &progress).unwrap();
+    let create_xid = |name: &str| Xid { global_transaction_id: name.into(), ..Xid::default() };
+    let increment = |delta| xalog_client::operation::increment("counter", delta, None, None);
+    let fill_segment = |index: u8| xalog_client::operation::put([index], vec![1; 1 << 20]);
+    for (name, operations, completion) in [
+        ("first increment", vec![increment(INITIAL_VALUE - 1)], Completion::Commit),
+        ("holder", vec![increment(5)], Completion::Prepare),
+        ("later increment", vec![increment(1)], Completion::Commit),
+        ("large rows", (0..5).map(fill_segment).collect(), Completion::Commit),
+        ("later row", vec![fill_segment(5)], Completion::Commit),
+    ] {
+        let request = ExecuteRequest {
+            xid: Some(create_xid(name)),
+            operations,
+            completion: completion.into(),
+            ..Default::default()
+        };
+        engine.handle_durably(xalog_proto::Request::Execute(request), &"test".into()).await.unwrap();
+    }
+    engine.clean_segments(vec![xalog_log::SegmentId::from_head_number(0)]).await.unwrap();
+    engine.write_checkpoint().await.unwrap();
+    engine.close().await;
+    let (disk, restore_fleet_store) = back_up_fleet_store(source_disk, create_xid("holder")).await;
+    disk.list_files("/backup/index").iter().for_each(|path| disk.delete_file(path));
+    let find_counter = |path: std::path::PathBuf| {
+        let offset =
+            disk.read_file(&path).windows(8).position(|bytes| bytes == INITIAL_VALUE.to_be_bytes())?;
+        Some((path, offset as u64))
+    };
+    let (path, offset) = disk.list_files("/backup/log").into_iter().find_map(find_counter).unwrap();
+    disk.flip_bit(&path, offset, 0);
+    assert!(!restore_fleet_store(&disk).await.unwrap().is_empty());
+    disk.flip_bit(&path, offset, 0);
+    assert!(restore_fleet_store(&disk).await.unwrap().is_empty(), "the repeated restore keeps the damage");
 }
 
 #[tokio::test(start_paused = true)]

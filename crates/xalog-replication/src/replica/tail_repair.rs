@@ -53,11 +53,14 @@ impl Replica {
     }
 
     /// Whether `batch` is the one that this damaged copy had at its location. A deposed leader may have another there.
-    fn is_own_batch(&self, batch: &Batch<'_>, salt: u64) -> Result<bool> {
+    fn is_own_batch(&self, batch: &Batch<'_>, salt: u64, is_from_origin: bool) -> Result<bool> {
         let (scanner, location) = (self.create_scanner(), batch.location);
         // An incarnation writes each location once, and a log with one of its batches has all of its earlier ones.
         if let Some(header) = scanner.read_header(location)? {
             return Ok(header.incarnation == batch.header.incarnation);
+        }
+        if is_from_origin {
+            return Ok(true);
         }
         if !location.segment.is_head() {
             return Ok(scanner.is_of_own_sealed_segment(batch)?);
@@ -83,14 +86,24 @@ impl Replica {
 
     /// Has no effect unless `bytes` are the batch that this damaged copy had at `location`. Returns whether it has
     /// written them.
-    pub fn overwrite_damaged_batch(&self, location: Location, bytes: &[u8]) -> Result<bool> {
+    pub(crate) fn overwrite_damaged_batch(&self, location: Location, bytes: &[u8]) -> Result<bool> {
+        self.overwrite_batch(location, bytes, false)
+    }
+
+    /// [`Self::overwrite_damaged_batch`] with a batch of the file set from which this directory was copied. That needs no
+    /// header to identify it.
+    pub fn overwrite_from_origin(&self, location: Location, bytes: &[u8]) -> Result<bool> {
+        self.overwrite_batch(location, bytes, true)
+    }
+
+    fn overwrite_batch(&self, location: Location, bytes: &[u8], is_from_origin: bool) -> Result<bool> {
         let (Some(_), Some(identity)) = (self.get_damage(), self.get_identity()) else { return Ok(false) };
         let tag = SegmentTag::new(identity.salt, location.segment);
         let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else {
             return Ok(false);
         };
         let path = self.files.log_directory.join(location.segment.to_string());
-        if !self.is_own_batch(&batch, identity.salt)?
+        if !self.is_own_batch(&batch, identity.salt, is_from_origin)?
             || !self.create_scanner().has_damaged_extent(&batch)?
             || self.staging.is_marked_incomplete()?
         {

@@ -59,6 +59,7 @@ final class EntityActivity {
     /** The values of the entity that the provider is flushing, or null if its row is not tracked. */
     private Object[] valuesBeforeCallbacks;
     private boolean hasStatements;
+    private final Map<Object, Runnable> commitActions = new IdentityHashMap<>();
 
     /**
      * trackedStates has the entities that precede the transaction. newStateLookup returns the state of one that it
@@ -119,6 +120,19 @@ final class EntityActivity {
             Optional.ofNullable(newStateLookup.apply(entity)).ifPresent(this::addToIndex);
         }
         return statesByEntity.get(entity);
+    }
+
+    boolean isTracked(Object entity) {
+        return findState(entity) != null;
+    }
+
+    /** Returns false if entity already has one. */
+    boolean addCommitAction(Object entity, Runnable action) {
+        return commitActions.putIfAbsent(entity, action) == null;
+    }
+
+    void runCommitActions() {
+        commitActions.values().forEach(Runnable::run);
     }
 
     /** state has the values of its entity when the transaction began. */

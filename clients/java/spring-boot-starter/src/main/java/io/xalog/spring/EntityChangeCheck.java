@@ -379,6 +379,7 @@ final class EntityChangeCheck {
             public void afterCompletion(int status) {
                 if (status == Status.STATUS_COMMITTED) {
                     commitActions.forEach(Runnable::run);
+                    activity.runCommitActions();
                     return;
                 }
                 initialStates.forEach((holder, states) -> DetachedEntities.getInstance(holder).addStates(states));

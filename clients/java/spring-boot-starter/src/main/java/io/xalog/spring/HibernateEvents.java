@@ -108,6 +108,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
             Object entity = findInstance(event.getOriginal());
             if (entity != null && !session.getPersistenceContextInternal().isEntryFor(entity)) {
                 checkRow(session, event.getEntityName(), entity);
+                CopiedInserts.checkMerge(session, event.getEntityName(), entity);
                 OutdatedEntities.checkWrite(entity, name -> true, name -> true);
                 EntityActivity.publishEvent(activity -> activity.recordMergeStart(entity,
                         row -> new HibernateEntities(session).captureStoredState(
@@ -115,9 +116,13 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
             }
         }
 
+        /** A cascade may return to an entity that this merge has already reached. */
         @Override
         public void onMerge(MergeEvent event, MergeContext context) {
-            onMerge(event);
+            Object entity = findInstance(event.getOriginal());
+            if (entity != null && !context.containsKey(entity)) {
+                onMerge(event);
+            }
         }
 
         @Override
@@ -130,6 +135,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
     @Override
     public void onFlushEntity(FlushEntityEvent event) {
         EntityPersister persister = event.getEntityEntry().getPersister();
+        CopiedInserts.checkFlush(event.getEntity());
         if (!ObjectUtils.isEmpty((Object) event.getDirtyProperties())) {
             checkRow(event.getSession(), persister.getEntityName(), event.getEntity());
         }
@@ -139,7 +145,10 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
 
     @Override
     public void onRefresh(RefreshEvent event) {
-        Optional.ofNullable(findInstance(event.getObject())).ifPresent(OutdatedEntities::clearMarks);
+        Optional.ofNullable(findInstance(event.getObject())).ifPresent(entity -> {
+            OutdatedEntities.clearMarks(entity);
+            CopiedInserts.clearMark(entity);
+        });
     }
 
     /** A cascaded refresh. */

@@ -117,7 +117,7 @@ final class OutdatedEntities {
     }
 
     /** The application could catch an exception from a flush, and commit. */
-    private static void refuseCommit(IllegalStateException failure) {
+    static void refuseCommit(IllegalStateException failure) {
         TransactionSynchronizationRegistry registry =
                 jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
         if (registry.getTransactionStatus() != Status.STATUS_ACTIVE) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.jta.JtaTransactionManager;
 
 /** An earlier entity undoes no booking or statement, and the checks permit retries and imports without one. */
@@ -180,6 +181,35 @@ class EarlierEntityTest extends EntityFixture {
             }
         });
         assertSlots(2, 2, 0, 0);
+    }
+
+    private Executable createOuterTransaction(Request request, Runnable innerWork) {
+        return () -> commitWork(request, () -> bookSlot(request, innerWork));
+    }
+
+    @Test
+    void elementThatAnInnerBookingHasMergedIsNotInsertedAgain() throws Throwable {
+        runJpaRequest(request -> {
+            Invoice invoice = request.manager().find(Invoice.class, 1);
+            assertEquals(0, invoice.notes.size());
+            assertRefused("Invoice.notes", createOuterTransaction(request, () -> {
+                invoice.notes.add("booked");
+                request.getCurrentManager().merge(invoice);
+            }));
+        });
+        assertEquals(List.of("booked"), plainTemplate.queryForList("SELECT notes FROM notes", String.class));
+    }
+
+    @Test
+    void knownBugInnerMergeOfAVersionedEntityFailsTheOuterTransaction() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            assertThrows(UnexpectedRollbackException.class, createOuterTransaction(request, () -> {
+                shipment.weight++;
+                request.getCurrentManager().merge(shipment);
+            }), "journal/bugs/merged-versioned-entity-fails-outer-commit.md appears to be fixed");
+        });
+        assertEquals(1, plainTemplate.queryForObject("SELECT weight FROM shipments", Integer.class));
     }
 
     @Test

@@ -1,3 +1,5 @@
+mod format_3;
+
 use std::{sync::Arc, time::Duration};
 
 use tonic::{Code, Status, transport::Channel};

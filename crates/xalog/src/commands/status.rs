@@ -350,6 +350,24 @@ fn print_statuses(
     Ok(())
 }
 
+type MemberStatuses = (Vec<String>, Vec<Result<NodeStatus, ClientError>>);
+
+/// Returns the stores of format 3 that can take part in the fleet check, if an upgraded store waits for that.
+async fn query_format_3_nodes(
+    stores: &[MemberStatuses],
+    options: &ClientOptions,
+) -> Vec<(String, NodeStatus)> {
+    let mut statuses = stores.iter().flat_map(|(_, results)| results).flatten();
+    if !statuses.any(|status| get_metric(status, "restore_unconfirmed") > 0.0) {
+        return Vec::new();
+    }
+    let queries = stores.iter().map(async |(addresses, results)| {
+        let ([address], [Err(_)]) = (&addresses[..], &results[..]) else { return None };
+        Some((address.clone(), AdminClient::new(address, options.clone()).ok()?.get_format_3_status().await?))
+    });
+    join_all(queries).await.into_iter().flatten().collect()
+}
+
 /// Queries the nodes again whose restore the fleet check may have confirmed.
 async fn refresh_unconfirmed_statuses(
     endpoints: &[String],
@@ -388,8 +406,12 @@ pub async fn run(
             _ => query_leader(endpoint.trim(), results, &options).await,
         });
     let leaders = join_all(leader_queries).await;
+    let format_3_nodes = query_format_3_nodes(&stores, &options).await;
     let unchecked_endpoint =
-        endpoints.iter().zip(&stores).zip(&leaders).find_map(|((endpoint, (_, results)), leader)| {
+        endpoints.iter().zip(&stores).zip(&leaders).find_map(|((endpoint, (addresses, results)), leader)| {
+            if format_3_nodes.iter().any(|(address, _)| addresses.contains(address)) {
+                return None;
+            }
             let has_timeline = matches!(leader, Ok(Some(_)))
                 || results.iter().flatten().any(|status| status.timeline.is_some());
             (!has_timeline || find_store_exit_status(results).is_some()).then(|| endpoint.trim())
@@ -404,6 +426,7 @@ pub async fn run(
             nodes.push((address, leader));
         }
     }
+    nodes.extend(format_3_nodes.iter().map(|(address, status)| (address.trim(), status)));
     let check = async {
         check_unique_stores(&endpoints, &results)?;
         check_member_timelines(&nodes)?;

@@ -18,22 +18,30 @@ pub async fn describe_store(
 
 async fn record_timelines(
     store: &CheckedStore,
+    is_format_3: bool,
     request: RecordTimelinesRequest,
     options: &ClientOptions,
 ) -> Result<TimelineStatus> {
     let options = ClientOptions { expected_store_id: Some(store.store_id.clone()), ..options.clone() };
-    AdminClient::new(&store.endpoint, options)?.record_timelines(request).await.with_context(|| {
+    let client = AdminClient::new(&store.endpoint, options)?;
+    let result = match is_format_3 {
+        true => client.record_format_3_timelines(request).await,
+        false => client.record_timelines(request).await,
+    };
+    result.with_context(|| {
         format!("{} has not logged the fleet's timelines; repeat this command as an operator", store.endpoint)
     })
 }
 
 async fn send_records(
     stores: &[CheckedStore],
+    format_3_flags: &[bool],
     records: &[PlannedRecord],
     options: &ClientOptions,
 ) -> Result<()> {
-    let send_request =
-        |record: &PlannedRecord, request| record_timelines(&stores[record.store_index], request, options);
+    let send_request = |record: &PlannedRecord, request| {
+        record_timelines(&stores[record.store_index], format_3_flags[record.store_index], request, options)
+    };
     let results = join_all(records.iter().map(|record| send_request(record, record.request.clone()))).await;
     let statuses = results.into_iter().collect::<Result<Vec<_>>>()?;
     let unconfirmed = records.iter().zip(statuses).filter(|(record, _)| record.needs_confirmation);
@@ -54,14 +62,15 @@ pub async fn check_restored_cuts<'a>(
     let create_store = |(endpoint, status): (&str, &NodeStatus)| {
         let point = status.point.as_ref()?;
         let (store_id, last_sequence) = (point.store_id.clone(), point.synced_position);
-        Some(CheckedStore {
+        let store = CheckedStore {
             endpoint: endpoint.into(),
             store_id,
             status: status.timeline.clone()?,
             last_sequence,
-        })
+        };
+        Some((store, !status.metrics.contains_key("max_format")))
     };
-    let stores: Vec<_> = nodes.filter_map(create_store).collect();
+    let (stores, format_3_flags): (Vec<_>, Vec<_>) = nodes.filter_map(create_store).unzip();
     let waived_ids: Vec<Vec<u8>> = waived_ids.iter().map(Vec::from).collect();
     let timelines = stores.iter().flat_map(|store| &store.status.ancestry);
     let is_listed = |id: &Vec<u8>| stores.iter().any(|store| store.store_id == *id);
@@ -85,7 +94,7 @@ pub async fn check_restored_cuts<'a>(
         ExitStatus::DamagedStore.with_message(escape_bytes(message.as_bytes()))
     })?;
     let unchecked_endpoint = unchecked_endpoint.filter(|_| plan.remove_confirmations());
-    if let Err(error) = send_records(&stores, &plan.records, options).await {
+    if let Err(error) = send_records(&stores, &format_3_flags, &plan.records, options).await {
         if !waived_ids.is_empty() || plan.records.iter().any(|record| record.needs_confirmation) {
             return Err(error);
         }

@@ -268,6 +268,13 @@ final class EntityActivity {
         return overwrittenProperties.get(state.entity());
     }
 
+    /** The result of the latest merge of state's entity, or null if the row may have other values than the entity. */
+    Object findEqualCopy(EntityState state) {
+        Merge merge = latestMerges.get(state.entity());
+        return merge == null || hasStatements || !listOutdatedProperties(state, merge.copyState).isEmpty() ? null
+                : merge.copyState.entity();
+    }
+
     boolean hasMerged(EntityState state) {
         return latestMerges.containsKey(state.entity());
     }

@@ -263,6 +263,13 @@ final class EntityChangeCheck {
                     // write to a store, an outer transaction may assign the property, as under Spring's own managers.
                     markOutdatedProperties(state, () -> manager.owner == null ? activity.getLatestState(state)
                             : manager.captureStoredState(state.entity()), hasWrites);
+                    // The merge has checked the old version, with which the next flush of the original would fail.
+                    Object copy = activity.findEqualCopy(state);
+                    PersistenceContext context =
+                            copy == null ? null : EntityState.findOpenContext(manager.holder.getEntityManager());
+                    if (context != null) {
+                        commitActions.add(() -> context.copyVersion(state.entity(), copy));
+                    }
                 }
                 if (manager.owner == null && activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(manager.listStates());

@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hibernate.HibernateException;
+import org.hibernate.LockMode;
 import org.hibernate.SessionEventListener;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
 import org.hibernate.collection.spi.PersistentCollection;
@@ -42,7 +43,7 @@ import org.hibernate.type.Type;
 import org.hibernate.type.descriptor.java.spi.FormatMapperBasedJavaType;
 import org.springframework.util.ObjectUtils;
 
-/** Reads and compares the values of a session's entities. It loads nothing and changes nothing. Requires Hibernate. */
+/** Reads and compares the values of a session's entities. It loads nothing. Requires Hibernate. */
 record HibernateEntities(SessionImplementor session) implements EntityState.PersistenceContext {
     private static final Set<Class<?>> EXACT_TYPES = Set.of(Boolean.class, Byte.class, Short.class, Integer.class,
             Long.class, BigInteger.class, BigDecimal.class, String.class, UUID.class, LocalDate.class);
@@ -150,6 +151,16 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             return capture.get();
         } catch (RuntimeException | LinkageError failure) {
             return new EntityState.Unknown(persister.getEntityName() + ", which is unreadable (" + failure + ")");
+        }
+    }
+
+    @Override
+    public void copyVersion(Object entity, Object copy) {
+        EntityEntry entry = session.getPersistenceContextInternal().getEntry(entity);
+        if (entry != null && entry.getLoadedState() != null && entry.getPersister().isVersioned()) {
+            LockMode lockMode = entry.getLockMode();
+            entry.forceLocked(entity, entry.getPersister().getVersion(copy));
+            entry.setLockMode(lockMode);
         }
     }
 

@@ -20,6 +20,7 @@ import io.xalog.spring.JpaConfigurations.Voyage;
 import jakarta.transaction.RollbackException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.hibernate.Session;
@@ -200,16 +201,41 @@ class EarlierEntityTest extends EntityFixture {
         assertEquals(List.of("booked"), plainTemplate.queryForList("SELECT notes FROM notes", String.class));
     }
 
-    @Test
-    void knownBugInnerMergeOfAVersionedEntityFailsTheOuterTransaction() throws Throwable {
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "inner copy", "other connection"})
+    void outerTransactionCommitsAVersionedEntityThatOnlyItsInnerMergeHasChanged(String otherWriter) throws Throwable {
         runJpaRequest(request -> {
             Shipment shipment = request.manager().find(Shipment.class, 1);
+            Executable outer = () -> commitWork(request, () -> {
+                bookSlot(request, () -> {
+                    shipment.weight++;
+                    request.getCurrentManager().merge(shipment).weight += otherWriter.equals("inner copy") ? 1 : 0;
+                });
+                if (otherWriter.equals("other connection")) {
+                    CompletableFuture.runAsync(() ->
+                            plainTemplate.update("UPDATE shipments SET weight = 2, version = version + 1")).join();
+                }
+            });
+            if (otherWriter.equals("none")) {
+                outer.execute();
+            } else {
+                assertThrows(UnexpectedRollbackException.class, outer);
+            }
+        });
+        assertEquals(otherWriter.equals("none") ? 1 : 2,
+                plainTemplate.queryForObject("SELECT weight FROM shipments", Integer.class));
+    }
+
+    @Test
+    void knownBugInnerMergeOfANewElementFailsTheOuterTransaction() throws Throwable {
+        runJpaRequest(request -> {
+            Invoice invoice = request.manager().find(Invoice.class, 1);
+            assertEquals(0, invoice.notes.size());
             assertThrows(UnexpectedRollbackException.class, createOuterTransaction(request, () -> {
-                shipment.weight++;
-                request.getCurrentManager().merge(shipment);
+                invoice.notes.add("booked");
+                request.getCurrentManager().merge(invoice);
             }), "journal/bugs/merged-versioned-entity-fails-outer-commit.md appears to be fixed");
         });
-        assertEquals(1, plainTemplate.queryForObject("SELECT weight FROM shipments", Integer.class));
     }
 
     @Test

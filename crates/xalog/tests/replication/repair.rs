@@ -160,44 +160,31 @@ async fn a_sealed_segment_with_only_a_damaged_header_is_repaired() {
 }
 
 #[tokio::test]
-async fn a_sealed_segment_without_a_header_is_not_overwritten_with_other_bytes() {
-    let group = TestGroup::start_with(2, &[]).await;
-    let paths = seal_value(&group).await;
-    // To the leader, this is also what a follower's segment from another incarnation looks like.
-    for path in &paths {
+async fn a_running_leader_restores_the_bytes_of_a_sealed_segment_without_a_header() {
+    let remove_header: fn(&Path) = |path| {
         damage_file(path, find_value_offset(path).unwrap());
         damage_file(path, 0);
+    };
+    for damage_segment in [remove_header, |path| fs::write(path, "").unwrap()] {
+        let group = TestGroup::start_with(2, &[]).await;
+        let paths = seal_value(&group).await;
+        let read_files = || Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+        let expected_contents = read_files();
+        paths.iter().for_each(|path| damage_segment(path));
+        let value = try_get(&group.create_client(), "key").await.unwrap();
+        assert_eq!(value.as_deref(), Some("a recognizable value"));
+        assert!(read_files() == expected_contents);
     }
-    assert_refused(try_get(&group.create_client(), "key").await, xalog_proto::ErrorCode::DataCorrupted);
-    assert!(paths.iter().all(|path| fs::read(path).unwrap().starts_with(b"????")));
 }
 
 #[tokio::test]
-async fn a_segment_that_a_running_leader_cannot_repair_is_replaced_at_a_start_without_it() {
+async fn a_sealed_segment_that_is_moved_out_of_the_leader_is_replaced_at_its_start() {
     let mut group = TestGroup::start_with(2, &[]).await;
     let paths = seal_value(&group).await;
-    for path in &paths {
-        damage_file(path, find_value_offset(path).unwrap());
-        damage_file(path, 0);
-    }
-    assert_refused(try_get(&group.create_client(), "key").await, xalog_proto::ErrorCode::DataCorrupted);
-    assert!(group.members[0].read_log_tail().contains("move the segment out of log/"));
     group.members[0].kill().unwrap();
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     let client = restart_leader(&mut group).await;
     assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("a recognizable value"));
-}
-
-#[tokio::test]
-async fn a_repair_that_cannot_read_a_sealed_segment_logs_the_read_error() {
-    let group = TestGroup::start_with(2, &[]).await;
-    let paths = seal_value(&group).await;
-    paths.iter().for_each(|path| fs::write(path, "").unwrap());
-    assert_refused(try_get(&group.create_client(), "key").await, xalog_proto::ErrorCode::DataCorrupted);
-    let log_tail = group.members[0].read_log_tail();
-    let is_report = |line: &str| line.contains("cannot repair") && line.contains("at offset 40");
-    assert!(log_tail.lines().any(is_report), "{log_tail}");
-    assert!(paths.iter().all(|path| fs::read(path).unwrap().is_empty()));
 }
 
 fn damage_manifest(process: &LocalNode) {

@@ -1,0 +1,13 @@
+# `status` exits with 0 beside an ignored restore while the restored members have not started
+
+Status: open
+Rank: 2
+Scripts: uploads/fleet-check-passes-before-restored-member-starts
+
+- **Found by:** a model that reviewed [the check of members](fleet-check-passes-ignored-restore.md), on real processes.
+- **Symptom:** The operator restores one member of each group, leaves the other directories in place against the manual, and starts those first. `status --endpoints` exits with 0, and the stores serve the writes that the restore should have discarded.
+- **Cause:** The check sees only the members that answer.
+- **Proof for `status`:** Its arguments and every response equal those of a fleet that was never restored and has one member of each group down, which must pass.
+- **Tried:** The manual's step requires that no member is `unreachable`, which is no fix.
+- **Left to try:** A flag with the cut's ID, which `restore` would print.
+- **Test:** The script, expected to fail.

@@ -43,7 +43,19 @@ pub async fn check_accepted_losses(
     };
     let responses = try_join_all(endpoints.iter().zip(store_ids.iter().copied()).map(query_store)).await;
     let responses = responses.context("cannot check that every store serves the same cut")?;
-    try_join_all(endpoints.iter().map(|endpoint| check_group_timelines(endpoint, client_options))).await?;
+    let member_checks = endpoints.iter().map(|endpoint| check_group_timelines(endpoint, client_options));
+    for (silent_address, (status, _)) in try_join_all(member_checks).await?.into_iter().zip(&responses) {
+        if let Some((address, point)) = silent_address.zip(status.point.as_ref())
+            && status.timeline.as_ref().is_some_and(|timeline| timeline.get_current_id() == 0)
+            && options.accepted_loss_stores.iter().any(|StoreKey(prefix)| point.store_id.starts_with(prefix))
+        {
+            return Err(ExitStatus::Refused.with_message(format!(
+                "store {} serves without a restore or an accepted loss, which its unreachable member {address} may \
+                 have; start that member, or omit the store from --accept-data-loss",
+                hex::encode(&point.store_id)
+            )));
+        }
+    }
     let stores = || endpoints.iter().map(String::as_str).zip(&responses);
     let nodes = stores().map(|(endpoint, (status, _))| (endpoint, status));
     let unchecked_node = nodes.clone().find(|(_, status)| status.timeline.is_none());

@@ -235,14 +235,18 @@ fn check_member_timelines(nodes: &[(&str, &NodeStatus)]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// [`check_member_timelines`] for the members of `endpoint` that answer.
-pub(super) async fn check_group_timelines(endpoint: &str, options: &ClientOptions) -> anyhow::Result<()> {
+/// [`check_member_timelines`] for the members of `endpoint` that answer. Returns the address of one that does not.
+pub(super) async fn check_group_timelines(
+    endpoint: &str,
+    options: &ClientOptions,
+) -> anyhow::Result<Option<String>> {
     let (addresses, results) = query_members(endpoint, options).await?;
     let nodes = addresses
         .iter()
         .zip(&results)
         .filter_map(|(address, result)| Some((address.trim(), result.as_ref().ok()?)));
-    check_member_timelines(&Vec::from_iter(nodes))
+    check_member_timelines(&Vec::from_iter(nodes))?;
+    Ok(addresses.into_iter().zip(results).find_map(|(address, result)| result.is_err().then_some(address)))
 }
 
 /// Returns the addresses of `endpoint` and their results. Adds a leader that has replaced a listed member.

@@ -811,6 +811,8 @@ async fn status_fails_while_a_group_serves_without_the_restore_of_one_member() {
     ];
     run_xalog(&arguments).assert_success();
     run_xalog(&["resolve", &directory_flag, &loss_flag]).assert_failure(8, &expected_message);
+    group.members[0].kill().unwrap();
+    run_xalog(&["resolve", &directory_flag, &loss_flag]).assert_failure(4, "which its unreachable member");
 }
 
 #[tokio::test]

@@ -1,13 +1,20 @@
 import socket
 import subprocess
+import sys
 from dataclasses import replace
+from datetime import datetime, timedelta, timezone
 
 import grpc
 import pytest
 import trustme
 from conftest import FaultProxy
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
 import xalog
+from xalog._certificate_check import _Handshake
+from xalog._transport import ChannelFactory
 
 
 def write_tls_files(directory, authority, **subject):
@@ -105,6 +112,15 @@ def test_every_authority_of_a_joined_ca_file_is_trusted(node, connect, files, se
         ("-extfile authority.cnf", ["intermediate"]),
         # Without extensions, OpenSSL before 3.2 writes version 1.
         ("", ["root"]),
+        pytest.param(
+            "-extfile identifier.cnf",
+            ["root"],
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=xalog.UnavailableError,
+                reason="journal/bugs/python-refuses-root-without-constraints.md",
+            ),
+        ),
     ],
 )
 def test_common_name_does_not_replace_the_alternative_names(
@@ -135,7 +151,11 @@ def test_common_name_does_not_replace_the_alternative_names(
         return connect(node.endpoint.replace("127.0.0.1", "localhost"), tls=tls).get(b"a")
 
     (tmp_path / "authority.cnf").write_text("basicConstraints=critical,CA:TRUE")
+    (tmp_path / "identifier.cnf").write_text("subjectKeyIdentifier=hash")
     issue_certificate("root", "root", f"-key root.key {root_options}")
+    root = x509.load_pem_x509_certificate((tmp_path / "root.pem").read_bytes())
+    if not root_options and root.version != x509.Version.v1:
+        pytest.skip("this OpenSSL writes no certificate of version 1")
     issue_certificate("intermediate", "intermediate", "-extfile authority.cnf -CA root.pem -CAkey root.key")
     assert read_from_node("subjectAltName=DNS:localhost") is None
     for extension in ("basicConstraints=CA:FALSE", "subjectAltName=email:a@example.com"):
@@ -240,3 +260,67 @@ def test_second_ip_address_is_used_if_the_first_never_answers(node, connect, fil
     entries = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in ports]
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_arguments, **_options: entries)
     assert connect(node.endpoint, tls=files).get(b"a") is None
+
+
+def test_wildcard_matches_a_host_name_with_an_underscore(
+    start_node, connect, authority, files, tmp_path, monkeypatch
+):
+    def read_from_node(*names, **subject):
+        certificate = authority.issue_cert(*names, **subject)
+        certificate.cert_chain_pems[0].write_to_path(tmp_path / "chain.pem")
+        certificate.private_key_pem.write_to_path(tmp_path / "node.key")
+        node = start_node(
+            "--tls-certificate",
+            tmp_path / "chain.pem",
+            "--tls-key",
+            tmp_path / "node.key",
+            "--tls-ca",
+            files.ca,
+        )
+        return connect(node.endpoint.replace("127.0.0.1", "node_1.fleet.test"), tls=files).get(b"a")
+
+    look_up_host = socket.getaddrinfo
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda _, *rest, **options: look_up_host("127.0.0.1", *rest, **options)
+    )
+    assert read_from_node("*.fleet.test") is None
+    for names in (["*.other.test"], ["a@example.com"]):
+        with pytest.raises(xalog.UnavailableError, match=r"(?i)hostname|peer name|subjectAltName"):
+            read_from_node(*names, common_name="node_1.fleet.test")
+
+
+def test_expired_certificate_that_the_path_does_not_need_prevents_no_connection(
+    start_node, connect, authority, files, tmp_path
+):
+    node_files = write_tls_files(tmp_path / "node", authority)
+    root, now = x509.load_pem_x509_certificate(authority.cert_pem.bytes()), datetime.now(timezone.utc)
+    other_root = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "other root")])
+    builder = x509.CertificateBuilder(
+        other_root, root.subject, root.public_key(), 1, now - timedelta(2), now - timedelta(1)
+    )
+    builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=None), critical=True)
+    cross_certificate = builder.sign(ec.generate_private_key(ec.SECP256R1()), hashes.SHA256())
+    with node_files.certificate.open("ab") as chain:
+        chain.write(cross_certificate.public_bytes(serialization.Encoding.PEM))
+    node = start_node(
+        "--tls-certificate", node_files.certificate, "--tls-key", node_files.key, "--tls-ca", files.ca
+    )
+    assert connect(node.endpoint, tls=files).get(b"a") is None
+
+
+@pytest.mark.parametrize(
+    "function_name", ["_read_identity", "_read_authorities", "__init__", "exchange_bytes"]
+)
+def test_timeout_error_of_a_signal_handler_is_no_failure_of_a_connection(node, files, function_name):
+    def trace_call(frame, event, argument):
+        is_handshake = isinstance(frame.f_locals.get("self"), _Handshake)
+        if frame.f_code.co_name == function_name and (is_handshake or function_name != "__init__"):
+            raise TimeoutError
+
+    channels = ChannelFactory(files)
+    sys.settrace(trace_call)
+    try:
+        with pytest.raises(TimeoutError):
+            channels.open_channel(node.endpoint, 60)
+    finally:
+        sys.settrace(None)

@@ -26,7 +26,7 @@ impl VoteTime {
 
     /// Whether a decision of the store whose present time is `store_unix_ms` precedes the vote. A commit follows every
     /// vote of its transaction, so such a one is another transaction's. A skew affects only the comparison of the
-    /// times, and a step only that of the ages, so both must agree.
+    /// times, and a step only that of the ages, so both must agree. The correction of a slow clock affects both.
     pub fn follows_decision(self, decision_unix_s: u32, store_unix_ms: i64) -> bool {
         let latest_unix_ms = i64::from(decision_unix_s) * 1000 + EARLIER_DECISION_MARGIN_MS;
         latest_unix_ms < self.unix_ms && store_unix_ms.saturating_sub(latest_unix_ms) > self.age_ms

@@ -22,6 +22,7 @@ use crate::{
     authorities::{Authorities, Side},
     pem_sections::decode_pem,
     revocation::OpenConnections,
+    server_chain::ServerChain,
 };
 
 const ALPN_HTTP2: &[u8] = b"h2";
@@ -168,12 +169,13 @@ impl Credentials {
             .map_err(convert_identity_error)?;
         client.alpn_protocols = vec![ALPN_HTTP2.into()];
 
+        let certified_key = rustls::sign::CertifiedKey::from_der(chain.clone(), key, &provider)
+            .map_err(convert_identity_error)?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")
             .with_client_cert_verifier(authorities.client_verifier.clone())
-            .with_single_cert(chain.clone(), key)
-            .map_err(convert_identity_error)?;
+            .with_cert_resolver(Arc::new(ServerChain(certified_key)));
         server.alpn_protocols = vec![ALPN_HTTP2.into()];
         // A resumed session skips verification, and so would outlive the client's certificate.
         server.session_storage = Arc::new(NoServerSessionStorage {});

@@ -8,6 +8,7 @@ mod handshake;
 mod movable_stream;
 mod pem_sections;
 mod revocation;
+mod server_chain;
 mod usage;
 mod warnings;
 

@@ -6,6 +6,7 @@ no authority, but only the certificate that has passed this check, whose key the
 
 from __future__ import annotations
 
+import errno
 import ipaddress
 import selectors
 import socket
@@ -18,7 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
 
-from xalog._errors import ConnectError, create_unavailable
+from xalog._errors import ConnectError, create_unavailable, raise_if_handler_error
 
 # The next IP address is tried after this long without a result, as in RFC 8305.
 _NEXT_ADDRESS_DELAY = 0.25
@@ -35,8 +36,9 @@ class VerifiedNode:
 
 
 @lru_cache(maxsize=16)
-def _create_context(authorities: bytes) -> ssl.SSLContext:
+def _create_context(authorities: bytes, checks_hostname: bool) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = checks_hostname
     context.hostname_checks_common_name = False
     # An intermediate authority may be trusted without its root.
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
@@ -71,7 +73,9 @@ class _Handshake:
         if self._is_connected:
             data = self.socket.recv(_RECEIVE_BUFFER_SIZE)
             if not data:
-                raise ConnectionError("the node has closed the connection; does it use TLS?")
+                raise ConnectionError(
+                    errno.ECONNRESET, "the node has closed the connection; does it use TLS?"
+                )
             self._input.write(data)
         self._is_connected = True
         try:
@@ -85,6 +89,11 @@ class _Handshake:
             with suppress(OSError):
                 self.socket.sendall(self._output.read())
             raise
+        # gRPC matches the host too, and ignores the common name beside a DNS name.
+        if not self._session.context.check_hostname:
+            names = (self._session.getpeercert() or {}).get("subjectAltName", ())
+            if not any(name[0] == "DNS" for name in names):
+                raise ConnectionError(errno.EPROTO, "the certificate's subjectAltName has no DNS name")
         return self._session.getpeercert(binary_form=True)
 
 
@@ -93,7 +102,8 @@ class CertificateCheck:
 
     def __init__(self, authorities: bytes, host: str, target: str) -> None:
         """target is a result of `HostCache.resolve_target`."""
-        self._context, self._host = _create_context(authorities), host
+        # OpenSSL matches no wildcard to a name with an underscore.
+        self._context, self._host = _create_context(authorities, checks_hostname="_" not in host), host
         self._untried_addresses = deque(target.removeprefix("ipv6:").split(","))
         self._next_start_time = 0.0
         self._handshakes: list[_Handshake] = []
@@ -115,6 +125,7 @@ class CertificateCheck:
                     return VerifiedNode(f"ipv6:{handshake.ip_address}", pem.encode())
                 self._selector.modify(handshake.socket, selectors.EVENT_READ, handshake)
             except OSError as error:
+                raise_if_handler_error(error)
                 self._record_failure(handshake.ip_address, error)
                 self._selector.unregister(handshake.socket)
                 self._handshakes.remove(handshake)
@@ -132,6 +143,7 @@ class CertificateCheck:
             try:
                 handshake = _Handshake(self._context, self._host, ip_address)
             except (OSError, ValueError) as error:
+                raise_if_handler_error(error)
                 self._record_failure(ip_address, error)
             else:
                 self._handshakes.append(handshake)

@@ -159,3 +159,9 @@ def decode_error(error: proto.Error, endpoint: str) -> XalogError:
     return error_class(
         code, message, error.retryable, state, blocking_xid, retry_time, error.is_congested, blocking_client
     )
+
+
+def raise_if_handler_error(error: Exception) -> None:
+    """A signal handler's TimeoutError is an OSError too, but unlike a system call's it has no errno."""
+    if isinstance(error, TimeoutError) and error.errno is None:
+        raise error

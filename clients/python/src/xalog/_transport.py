@@ -8,7 +8,6 @@ import socket
 import sys
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -16,6 +15,7 @@ from pathlib import Path
 import grpc
 
 from xalog._certificate_check import CertificateCheck, VerifiedNode
+from xalog._errors import raise_if_handler_error
 from xalog._hosts import HostCache
 from xalog._pem import decode_pem
 
@@ -131,13 +131,15 @@ class ChannelFactory:
         if not self._tls:
             return _InsecureOpening(lambda: grpc.insecure_channel(target, options))
         # A renewal may be writing a file, or the application may have deleted its temporary ones.
-        with suppress(OSError, ValueError):
+        try:
             self._identity = _read_identity(self._tls)
+        except (OSError, ValueError) as error:
+            raise_if_handler_error(error)
         # The removal of an authority takes effect even while the certificate or the key is unusable.
         try:
             self._authorities, self._authority_error = _read_authorities(self._tls), ""
-        except OSError:
-            pass
+        except OSError as error:
+            raise_if_handler_error(error)
         except ValueError as error:
             if str(error) != self._authority_error:
                 self._authority_error = str(error)

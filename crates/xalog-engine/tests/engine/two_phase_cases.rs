@@ -43,16 +43,13 @@ async fn run_action(node: &TestNode, branch: &str, action: &str, key: &str) {
             node.send_rollback(request).await.unwrap();
         }
         "step" => node.scheduler.adjust_unix_time(2 * RETENTION.as_millis() as i64),
-        "slow" => node.scheduler.adjust_unix_time(-(RETENTION.as_millis() as i64) / 4),
-        "correct" => node.scheduler.adjust_unix_time(RETENTION.as_millis() as i64 / 4),
         "release" => drop(node.release("booking", "bookinh").await.unwrap()),
         _ => panic!("action {action} is unknown"),
     }
 }
 
 /// Returns the assessment, and the visibility of the last write of `a1`. Besides the events of the shared cases,
-/// `STORE:step` moves a wall clock forward by twice the retention, `STORE:slow` back by 1/4 of it, and
-/// `STORE:correct` forward by as much. `wait` lets 3/4 of the retention pass.
+/// `STORE:step` moves a wall clock forward by twice the retention, and `wait` lets 3/4 of the retention pass.
 async fn run_case(events: &[&str]) -> [String; 2] {
     let nodes = create_fleet(EngineOptions { outcome_retention: Some(RETENTION), ..get_small_options() });
     sleep(2 * RETENTION).await;
@@ -141,7 +138,8 @@ async fn no_step_of_one_clock_makes_a_commit_precede_its_vote() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the commit is doubted")]
 async fn correction_of_a_slow_clock_does_not_make_a_commit_precede_its_vote() {
-    let events = ["b:slow", "a1:vote", "b1:vote", "b1:commit", "b:correct"];
+    // Between the steps, the clock of b is slow.
+    let events = ["a:step", "a1:vote", "b1:vote", "b1:commit", "b:step"];
     assert_eq!(run_case(&events).await[0], "commit", "the commit is doubted");
 }
 

@@ -1,6 +1,7 @@
 package io.xalog.client.atomikos;
 
 import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.imp.TransactionServiceImp;
 import com.atomikos.icatch.provider.TransactionServiceProvider;
 import com.google.common.base.Throwables;
 import com.google.common.reflect.Reflection;
@@ -8,7 +9,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Releases the class lock of Configuration while a forced shutdown stops service. That waits for the lock of each
@@ -16,11 +19,22 @@ import java.util.concurrent.CompletableFuture;
  */
 record ForcedShutdown(TransactionServiceProvider service) implements InvocationHandler {
     private static final String SERVICE_FIELD = "service_";
+    private static final String COORDINATORS_FIELD = "allCoordinatorsByCoordinatorId";
 
     /** Requires the class lock of Configuration, and an initialized service. */
     static void installHandler() {
+        replaceCoordinatorMap(getUnwrappedService());
         PrivateFields.setField(Configuration.class, SERVICE_FIELD, null,
                 Reflection.newProxy(TransactionServiceProvider.class, new ForcedShutdown(getUnwrappedService())));
+    }
+
+    /** A forced shutdown iterates over this HashMap without the lock under which transactions change it. */
+    private static void replaceCoordinatorMap(TransactionServiceProvider service) {
+        synchronized (PrivateFields.getField(TransactionServiceImp.class, "shutdownSynchronizer", null)) {
+            var map = (Map<?, ?>) PrivateFields.getField(TransactionServiceImp.class, COORDINATORS_FIELD, service);
+            PrivateFields.setField(
+                    TransactionServiceImp.class, COORDINATORS_FIELD, service, new ConcurrentHashMap<>(map));
+        }
     }
 
     /** After a failed init(), the next one runs the plugins twice, so the handler may already be installed. */

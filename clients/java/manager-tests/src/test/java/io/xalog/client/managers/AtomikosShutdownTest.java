@@ -4,9 +4,12 @@ import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.atomikos.icatch.CompositeTransactionManager;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.config.UserTransactionServiceImp;
+import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.icatch.jta.UserTransactionManager;
 import com.atomikos.jdbc.AtomikosDataSourceBean;
 import io.xalog.client.NodeFixture;
@@ -16,11 +19,13 @@ import io.xalog.client.atomikos.AtomikosResource;
 import io.xalog.client.managers.Booking.Participant;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.Transaction;
+import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,51 @@ class AtomikosShutdownTest extends ParticipantsFixture {
         String result = startJvm(ShutdownProcess.class, arguments).readUntil("result ");
         assertEquals(0, readCounter(Participant.NODE_0, KEY));
         assertContains("jakarta.transaction.HeuristicMixedException", result);
+    }
+
+    @Test
+    void forcedShutdownStopsAtomikosWhileATransactionBegins() throws Exception {
+        String result = startJvm(BeginProcess.class, List.of(node.getEndpoint())).readUntil("result ");
+        assertContains("Atomikos has stopped", result);
+    }
+
+    private static void startAtomikos(XalogClient client) {
+        Configuration.addResource(new AtomikosResource("xalog", client));
+        Properties settings = new Properties();
+        Map.of("tm_unique_name", "test/", "throw_on_heuristic", "true", "default_jta_timeout", "300000")
+                .forEach((name, value) -> settings.setProperty("com.atomikos.icatch." + name, value));
+        new UserTransactionServiceImp(settings).init();
+    }
+
+    /** Argument: the endpoint. Begins a transaction while the shutdown iterates over two others. */
+    static final class BeginProcess {
+        public static void main(String[] arguments) throws Exception {
+            XalogClient client = XalogClient.newBuilder(arguments[0]).build();
+            NodeFixture.waitUntilConnected(client);
+            startAtomikos(client);
+            FutureTask<Void> shutdown = new FutureTask<>(() -> Configuration.shutdown(true), null);
+            synchronized (createCoordinatorLock()) {
+                synchronized (createCoordinatorLock()) {
+                    new Thread(shutdown).start();
+                    waitUntil("the shutdown waits for a coordinator", () -> Thread.getAllStackTraces().values().stream()
+                            .flatMap(Stream::of).anyMatch(frame -> frame.getMethodName().equals("dispose")));
+                    createCoordinatorLock();
+                }
+            }
+            Throwable failure = assertThrows(ExecutionException.class, shutdown::get).getCause();
+            System.out.println("result " + failure);
+            Runtime.getRuntime().halt(0);
+        }
+
+        /** Begins and suspends a transaction, and returns the monitor that the shutdown needs to dispose of it. */
+        private static Object createCoordinatorLock() throws ReflectiveOperationException {
+            CompositeTransactionManager manager = Configuration.getCompositeTransactionManager();
+            Object coordinator = manager.createCompositeTransaction(300_000).getCompositeCoordinator();
+            manager.suspend();
+            Field field = CoordinatorImp.class.getDeclaredField("fsm_");
+            field.setAccessible(true);
+            return field.get(coordinator);
+        }
     }
 
     /** Arguments: the endpoint and the JDBC URL. Prints "result" and the outcome of the commit. */
@@ -54,11 +104,7 @@ class AtomikosShutdownTest extends ParticipantsFixture {
         private static Transaction beginFailingBooking(String endpoint, String jdbcUrl) throws Exception {
             XalogClient client = XalogClient.newBuilder(endpoint).build();
             NodeFixture.waitUntilConnected(client);
-            Configuration.addResource(new AtomikosResource("xalog", client));
-            Properties settings = new Properties();
-            Map.of("tm_unique_name", "test/", "throw_on_heuristic", "true", "default_jta_timeout", "300000")
-                    .forEach((name, value) -> settings.setProperty("com.atomikos.icatch." + name, value));
-            new UserTransactionServiceImp(settings).init();
+            startAtomikos(client);
             PGXADataSource source = new PGXADataSource();
             source.setUrl(jdbcUrl);
             AtomikosDataSourceBean pool = new AtomikosDataSourceBean();

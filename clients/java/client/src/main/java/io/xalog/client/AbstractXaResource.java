@@ -59,7 +59,7 @@ abstract sealed class AbstractXaResource<B extends XaBranch> implements XAResour
             case TMJOIN -> joinBranch(xid);
             case TMRESUME -> endSuspension(xid, true);
             default -> startBranch(xid);
-        });
+        }, flags == TMRESUME);
     }
 
     private B startBranch(XalogXid xid) throws XAException {
@@ -96,7 +96,7 @@ abstract sealed class AbstractXaResource<B extends XaBranch> implements XAResour
     public final synchronized void end(Xid managerXid, int flags) throws XAException {
         XalogXid xid = convertXid(managerXid);
         checkFlags(flags, flags == TMSUCCESS || flags == TMFAIL || flags == TMSUSPEND);
-        B branch = sessionBranches.removeBranch(xid);
+        B branch = sessionBranches.removeBranch(xid, flags == TMSUSPEND);
         if (branch != null) {
             branch.getAssociations().removeActive(flags == TMSUSPEND);
         } else if (flags == TMSUSPEND) {

@@ -22,6 +22,8 @@ final class SessionBranches<B extends XaBranch> {
     }
 
     private final List<Entry<B>> entries = new ArrayList<>(1);
+    /** The associations that TMSUSPEND has ended. */
+    private final List<Entry<B>> suspendedEntries = new ArrayList<>(0);
     /** Null before the first enlistment. */
     private ByteString firstGlobalId;
     private boolean isReused;
@@ -32,6 +34,7 @@ final class SessionBranches<B extends XaBranch> {
     synchronized B checkEnlistment(XalogXid xid) {
         // A manager may roll a branch back without ending its associations.
         entries.removeIf(entry -> !entry.branch().isRegistered());
+        suspendedEntries.removeIf(entry -> !entry.branch().isRegistered());
         for (Entry<B> entry : entries) {
             Object transaction = findEnlistingTransaction(xid);
             if (transaction == null || entry.transaction() == null || entry.transaction() == transaction) {
@@ -42,7 +45,7 @@ final class SessionBranches<B extends XaBranch> {
         return null;
     }
 
-    synchronized void addBranch(B branch) {
+    synchronized void addBranch(B branch, boolean resumes) {
         refusedXid = null;
         ByteString globalId = branch.getXid().message().getGlobalTransactionId();
         firstGlobalId = firstGlobalId == null ? globalId : firstGlobalId;
@@ -50,15 +53,27 @@ final class SessionBranches<B extends XaBranch> {
         ManagerAdapter adapter = ManagerAdapter.findAdapter(branch.getXid());
         Object transaction = adapter == null ? null : adapter.findEnlistingTransaction(branch.getXid());
         boolean isWorkerEnlistment = transaction != null && transaction != adapter.getCurrentTransaction();
-        entries.add(new Entry<>(branch, transaction, Thread.currentThread(), isWorkerEnlistment,
-                isWorkerEnlistment && adapter.isSuspended(transaction)));
+        Entry<B> suspendedEntry = removeEntry(suspendedEntries, branch.getXid());
+        // Atomikos resumes the association on whichever thread resumes the transaction, which is no new enlistment.
+        boolean keepsEntry = resumes && suspendedEntry != null && transaction != null && !isWorkerEnlistment
+                && transaction == suspendedEntry.transaction();
+        entries.add(keepsEntry ? suspendedEntry : new Entry<>(branch, transaction, Thread.currentThread(),
+                isWorkerEnlistment, isWorkerEnlistment && adapter.isSuspended(transaction)));
     }
 
     /** Returns null if the session is not associated with xid. */
-    synchronized B removeBranch(XalogXid xid) {
-        for (int index = 0; index < entries.size(); index++) {
-            if (entries.get(index).branch().getXid().equals(xid)) {
-                return entries.remove(index).branch();
+    synchronized B removeBranch(XalogXid xid, boolean suspends) {
+        Entry<B> entry = removeEntry(entries, xid);
+        if (entry != null && suspends) {
+            suspendedEntries.add(entry);
+        }
+        return entry == null ? null : entry.branch();
+    }
+
+    private Entry<B> removeEntry(List<Entry<B>> candidates, XalogXid xid) {
+        for (int index = 0; index < candidates.size(); index++) {
+            if (candidates.get(index).branch().getXid().equals(xid)) {
+                return candidates.remove(index);
             }
         }
         return null;

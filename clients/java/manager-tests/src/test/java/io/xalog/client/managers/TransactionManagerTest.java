@@ -337,6 +337,25 @@ abstract class TransactionManagerTest {
     }
 
     @Test
+    void threadThatHasResumedATransactionRemainsAWorker() throws Exception {
+        manager.begin();
+        XalogSession session = enlistSession(0);
+        Transaction transaction = manager.suspend();
+        ExecutorService pool = Executors.newSingleThreadExecutor();
+        try {
+            manager.resume(pool.submit(() -> {
+                manager.resume(transaction);
+                return manager.suspend();
+            }).get());
+            pool.submit(() -> session.add(key, 1)).get();
+        } finally {
+            pool.shutdown();
+            manager.commit();
+        }
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    @Test
     void unregisteredClientIsRefused() throws Exception {
         try (XalogClient unregistered = XalogClient.newBuilder(nodes.get(1).getEndpoint()).build();
                 XalogFleet fleet = new XalogFleet(clients.get(0), unregistered)) {
@@ -500,7 +519,7 @@ abstract class TransactionManagerTest {
     }
 
     /** Fails retryably, because the first node is down, and restarts that node. */
-    private void failRetryably() throws Exception {
+    void failRetryably() throws Exception {
         nodes.get(0).kill();
         try {
             clients.get(0).get(key);

@@ -157,6 +157,7 @@ final class Branch extends XaBranch {
             buffer.disableDeferral();
         }
         TransactionAttempt.observeBranch(this);
+        TaskFence.admitTransaction();
     }
 
     Branch(XalogClient client, FleetBranch parent, XalogXid initialXid, boolean mayDeferLocks) {

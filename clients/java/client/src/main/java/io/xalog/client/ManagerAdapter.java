@@ -73,9 +73,14 @@ public abstract class ManagerAdapter {
         TransactionAttempt.observeTransaction(this::findManagedTransaction);
     }
 
-    /** For a manager that can begin a transaction without a lookup that finds it. The next report replaces this one. */
+    /**
+     * Must run on the thread that begins a transaction. The next report replaces this one.
+     *
+     * @throws IllegalStateException if the thread runs a task of an attempt that has been retried
+     */
     protected static void reportNewTransaction(ManagedTransaction transaction) {
         TransactionAttempt.observeTransaction(() -> transaction);
+        TaskFence.admitTransaction();
     }
 
     /** This thread's transactions, at most one of each manager. */

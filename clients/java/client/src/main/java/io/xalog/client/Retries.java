@@ -62,8 +62,8 @@ public final class Retries {
     }
 
     /**
-     * For executors. Returns task in a form whose transactions count as those of the calling thread's retried work, on
-     * whichever thread it runs. A retry waits until the result has run, and is omitted if that takes too long.
+     * For integrations. Returns task in a form whose transactions count as those of the calling thread's attempt, on
+     * whichever thread it runs. Once that attempt has been retried, the task can begin no transaction.
      */
     public static Runnable observeTask(Runnable task) {
         return TransactionAttempt.observeTask(task);
@@ -107,10 +107,10 @@ public final class Retries {
             try {
                 return callWithPermit(limit, attempt, work);
             } catch (Exception exception) {
-                // A task may still commit, or roll back the transaction that it has begun.
-                XalogException failure = attempt.waitForTasks() ? attempt.findRetryableFailure(exception) : null;
+                XalogException failure = attempt.findRetryableFailure(exception);
                 if (failure == null || changeTests.stream().anyMatch(BooleanSupplier::getAsBoolean)
-                        || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)) {
+                        || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)
+                        || !attempt.tryFenceTasks(exception)) {
                     throw exception;
                 }
             } finally {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -36,8 +35,7 @@ final class TransactionAttempt {
     private final Set<Branch> otherThreadBranches = ConcurrentHashMap.newKeySet();
     /** The latest report of each transaction, by its ID. */
     private final Map<Object, ManagedTransaction> transactions = new ConcurrentHashMap<>();
-    /** Each opens when its task has ended. */
-    private final Set<CountDownLatch> runningTasks = ConcurrentHashMap.newKeySet();
+    private final TaskFence taskFence = new TaskFence();
     private volatile boolean isFinished;
     /** See {@link Retries#addStateCheck}. */
     private volatile boolean hasEarlierState;
@@ -79,49 +77,27 @@ final class TransactionAttempt {
 
     /** See {@link Retries#observeTask}. */
     static Runnable observeTask(Runnable task) {
+        TransactionAttempt current = CURRENT.get();
+        Runnable fencedTask = TaskFence.wrapTask(task, current == null ? null : current.taskFence);
         List<TransactionAttempt> observers = listObservers();
-        if (observers.isEmpty()) {
-            return task;
-        }
-        CountDownLatch taskEnd = new CountDownLatch(1);
-        observers.forEach(observer -> observer.runningTasks.add(taskEnd));
-        return () -> {
+        return observers.isEmpty() ? fencedTask : () -> {
             List<TransactionAttempt> outerObservers = listObservers();
             OBSERVERS.set(observers);
             try {
-                task.run();
+                fencedTask.run();
             } finally {
                 OBSERVERS.set(outerObservers);
-                observers.forEach(observer -> observer.runningTasks.remove(taskEnd));
-                taskEnd.countDown();
             }
         };
     }
 
-    /** Returns whether all observed tasks have ended. It waits for them only if a retry may follow. */
-    boolean waitForTasks() {
-        try {
-            while (!runningTasks.isEmpty()) {
-                if (!hasRetryableFailure() || listOutcomes().contains(Outcome.POSSIBLY_COMMITTED)) {
-                    return false;
-                }
-                CountDownLatch taskEnd = runningTasks.stream().findAny().orElse(null);
-                if (taskEnd != null && !taskEnd.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-                    return false;
-                }
-            }
-            return true;
-        } catch (InterruptedException interruption) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
+    /** Returns whether a retry may start now. If so, the tasks of this attempt can begin no further transaction. */
+    boolean tryFenceTasks(Exception workFailure) {
+        long transactionCount = taskFence.getTransactionCount();
+        return findRetryableFailure(workFailure) != null && taskFence.tryClose(transactionCount);
     }
 
-    private synchronized boolean hasRetryableFailure() {
-        return failure != null && failure.isRetryable() && !mayInvalidateEarlierState();
-    }
-
-    /** Must follow {@link #callWork} and any {@link #waitForTasks}. */
+    /** Must follow {@link #callWork} and any {@link #tryFenceTasks}. */
     void endObservation() {
         isFinished = true;
     }
@@ -228,7 +204,7 @@ final class TransactionAttempt {
 
     /** Returns null unless a request failed, a retry cannot fail the same way, and everything has rolled back. */
     synchronized XalogException findRetryableFailure(Exception workFailure) {
-        boolean canRetry = hasRetryableFailure()
+        boolean canRetry = failure != null && failure.isRetryable() && !mayInvalidateEarlierState()
                 && listOutcomes().stream().allMatch(Outcome.ROLLED_BACK::equals)
                 && transactions.values().stream().noneMatch(transaction -> transaction.hasMixedOutcome(workFailure));
         return canRetry ? failure : null;

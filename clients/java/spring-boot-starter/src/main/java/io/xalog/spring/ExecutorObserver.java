@@ -1,31 +1,92 @@
 package io.xalog.spring;
 
 import io.xalog.client.Retries;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.springframework.aop.Advisor;
+import org.springframework.aop.interceptor.AsyncExecutionAspectSupport;
+import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.beans.factory.BeanFactory;
+import org.springframework.beans.factory.BeanFactoryAware;
+import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.core.task.TaskDecorator;
 import org.springframework.scheduling.TaskScheduler;
+import org.springframework.scheduling.annotation.AsyncAnnotationBeanPostProcessor;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 import org.springframework.util.ReflectionUtils;
+import org.springframework.util.function.SingletonSupplier;
 
 /**
- * Lets retried work see the commits of the tasks that it gives to an executor bean, as with Async. A TaskDecorator
+ * Lets retried work see the commits of the tasks that it gives to Spring's executors, as with Async. A TaskDecorator
  * bean would disable the application's own under Spring Boot 3, so this wraps each executor's.
  */
-final class ExecutorObserver implements BeanPostProcessor {
+final class ExecutorObserver implements BeanPostProcessor, BeanFactoryAware, SmartInitializingSingleton {
+    private static final String DEFAULT_EXECUTOR_FIELD = "defaultExecutor";
+
+    /** delegate is the application's decorator, or null. */
+    private record ObservingDecorator(TaskDecorator delegate) implements TaskDecorator {
+        @Override
+        public Runnable decorate(Runnable task) {
+            return Retries.observeTask(delegate == null ? task : delegate.decorate(task));
+        }
+    }
+
+    private ConfigurableListableBeanFactory beanFactory;
+
+    @Override
+    public void setBeanFactory(BeanFactory beanFactory) {
+        this.beanFactory = (ConfigurableListableBeanFactory) beanFactory;
+        this.beanFactory.getBeansOfType(AsyncAnnotationBeanPostProcessor.class, false, false).values()
+                .forEach(ExecutorObserver::observeDefaultExecutor);
+    }
+
+    /** Precedes any proxy of bean. */
     @Override
     public Object postProcessBeforeInitialization(Object bean, String beanName) {
-        // A scheduler also decorates the tasks that run much later, or periodically.
-        if (bean instanceof TaskScheduler) {
-            return bean;
+        return observeExecutor(bean);
+    }
+
+    /** The only callback for the product of a FactoryBean. */
+    @Override
+    public Object postProcessAfterInitialization(Object bean, String beanName) {
+        return observeExecutor(bean);
+    }
+
+    /** Another bean may have replaced an executor's decorator. */
+    @Override
+    public void afterSingletonsInstantiated() {
+        for (String name : beanFactory.getSingletonNames()) {
+            observeExecutor(beanFactory.getSingleton(name));
         }
-        if (bean instanceof ThreadPoolTaskExecutor executor && hasDefaultQueue(executor)) {
-            executor.setTaskDecorator(wrapDecorator(bean));
-        } else if (bean instanceof SimpleAsyncTaskExecutor executor) {
-            executor.setTaskDecorator(wrapDecorator(bean));
+    }
+
+    /** The executor of an AsyncConfigurer need not be a bean. Spring creates it at the first Async call. */
+    private static void observeDefaultExecutor(AsyncAnnotationBeanPostProcessor processor) {
+        if (new DirectFieldAccessor(processor).getPropertyValue("advisor") instanceof Advisor advisor
+                && advisor.getAdvice() instanceof AsyncExecutionAspectSupport interceptor) {
+            DirectFieldAccessor fields = new DirectFieldAccessor(interceptor);
+            Supplier<?> supplier = (Supplier<?>) fields.getPropertyValue(DEFAULT_EXECUTOR_FIELD);
+            Supplier<Executor> observingSupplier = () -> (Executor) observeExecutor(supplier.get());
+            fields.setPropertyValue(DEFAULT_EXECUTOR_FIELD, SingletonSupplier.of(observingSupplier));
         }
-        return bean;
+    }
+
+    /** Returns candidate, which may be any object or null. */
+    private static Object observeExecutor(Object candidate) {
+        // A scheduler also decorates the tasks that run much later, or periodically. A proxy's fields are unset.
+        if (candidate instanceof TaskScheduler || AopUtils.isAopProxy(candidate)) {
+            return candidate;
+        }
+        if (candidate instanceof ThreadPoolTaskExecutor executor && hasDefaultQueue(executor)) {
+            executor.setTaskDecorator(wrapDecorator(executor));
+        } else if (candidate instanceof SimpleAsyncTaskExecutor executor) {
+            executor.setTaskDecorator(wrapDecorator(executor));
+        }
+        return candidate;
     }
 
     /** Another queue may cast its tasks, to order them by priority. */
@@ -36,7 +97,7 @@ final class ExecutorObserver implements BeanPostProcessor {
 
     /** No executor has a getter. */
     private static TaskDecorator wrapDecorator(Object executor) {
-        return new DirectFieldAccessor(executor).getPropertyValue("taskDecorator") instanceof TaskDecorator decorator
-                ? task -> Retries.observeTask(decorator.decorate(task)) : Retries::observeTask;
+        var decorator = (TaskDecorator) new DirectFieldAccessor(executor).getPropertyValue("taskDecorator");
+        return decorator instanceof ObservingDecorator ? decorator : new ObservingDecorator(decorator);
     }
 }

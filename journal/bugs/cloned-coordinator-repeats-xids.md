@@ -10,7 +10,7 @@ Scripts: none
 - **Not affected:** a fleet's one-sync commits, Java's local transactions, and Python, which draws 16 random bytes for each transaction.
 - **First fixed part:** In Java, a copy's unanswered one-phase commit found the original's, and reported success without a write. That needed the commit to be the branch's first request. Under a manager's XID, the branch now starts first, which only one copy can do. Cost: one more round trip, with its locks held, for deferred writes on one store's own resource.
 - **Second fixed part:** A copy's first request is usually lost on a dead stream, and its rollback followed. Each Java context now has 6 random bytes, and the rollback of a running branch names its own vote, or none, in `ExpectedVote`. The node refuses it for any other vote. That needs no detection of the copy. Nodes of 0.3.0 ignore the field, and a manager without an adapter has no context, so there it covers only branches that have not asked for a vote. Cost: 14 bytes in each vote, and the context in each rollback.
-- **Still open:** A rollback without a running branch names no vote. So a copy's recovery rolls back the original's branch if that stays in doubt over two scans, in xalog and in a database. An image from between a vote and its decision has the same random bytes. The Rust coordinator is unchanged.
+- **Still open:** A rollback without a running branch names no vote. So a copy's recovery rolls back the original's branch if that stays in doubt over two scans, in xalog and in a database. Under a manager without an adapter a vote has no context and so no random bytes, and a copy that has asked for a vote still rolls back the original's unconditionally (by reading). An image from between a vote and its decision has the same random bytes. The Rust coordinator is unchanged.
 - **Considered, and not built:** A nonce cannot go into a manager's XID, because its log and its recovery name the branch by it. Refusing work after the loss of all streams would stop every such JVM at a network outage.
 - **Left to try:** A new run ID and XID series, or a new epoch, whenever a process has lost all its streams. Both copies lose theirs or only one does, and the other keeps the old series, so each would also have to stop presuming aborts beyond the last ID that it drew itself. Narayana keeps its series in static fields of `Uid`, and the coordinator's epoch is constant in its table, its sessions and its releases.
 - **Test:** In `MemoryImageTest`, `knownBugRecoveryOfACopyDoesNotListTheVoteOfTheOriginal` is expected to fail. `unansweredCommitUnderAManagersXidIsNotTakenForThatOfTheOriginal`, `rollbackUnderAManagersXidLeavesTheVoteOfTheOriginal` and `unansweredVoteUnderAManagersXidLeavesTheVoteOfTheOriginal` cover the fixed parts. `NarayanaTest.retriedWorkDoesNotRepeatAfterAnUnknownOutcome` now writes at once, so that its unanswered request is still the commit.

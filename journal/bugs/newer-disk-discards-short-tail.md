@@ -11,7 +11,7 @@ Scripts: none
     - On a full volume there was only the warning. The member now deletes its staged and unused files, and refuses the file set if the batches still do not fit.
     - A copy that was deleted as a whole, to make room for a transfer, was neither checked nor saved. That request now carries the sender's history, and takes the same steps as an installation.
     - A damaged copy was not checked for a long tail, and saved only its last 32 batches. It now keeps such a tail, as an intact one does.
-- **Cost:** Most failovers under load leave such a file and warning on the former leader, whose batches nobody had acknowledged. It keeps the latest 8 files, each of about 8 MiB at most, or of one large branch. A former leader without that much space, including its reserve, stays out until space is freed. A leader of 0.3.0 sends no history, so an upgraded follower whose log ends in an earlier epoch refuses to delete its whole copy for it.
+- **Cost:** Most failovers under load leave such a file and warning on the former leader, whose batches nobody had acknowledged. It keeps the latest 8 files, each of about 8 MiB at most, or of one large branch. A former leader without that much space, including its reserve, stays out until space is freed. A leader of 0.3.0 sends no history with a discard, so an upgraded follower [obtains it first](upgraded-former-leader-refuses-refill.md).
 - **Still open:** The commits do not return to the store. `xalog dump` does not read the file.
 - **Proof:** [Two runs have equal disks and messages](k7-short-tail-is-discarded.md#what-remains-in-a-group), and one is an ordinary failover. A second reading found no difference between them. Refusing the member would need an operator after most failovers, and would restore nothing, because the successor has reused the keys and sequence numbers.
 - **Test:** `newer_disk_keeps_only_a_long_tail_after_an_election_on_older_disks` requires the saved batches. It required that no file has the row, and now that no segment has. Three more `newer_disk_` tests beside it, in `crates/xalog-simulation/src/group/directed_tests/old_disks.rs`, failed without the second fix. The loss itself is the expected failure of [the reverted disks](several-reverted-disks-lose-records.md).

@@ -17,7 +17,7 @@ use crate::{
     control::{DamageReport, LogReport, RecordId, StoredState},
     error::{ReplicationError, Result, fail},
     exhaustion::retry_while_exhausted,
-    history::{check_discard_without_history, check_discarded_tail, save_discarded_tail},
+    history::{HistoryExchange, check_discarded_tail, save_discarded_tail},
     protocol::{Call, ReplicaStatus, Reply, Request, Response, run_blocking},
     replica::Replica,
     space_guard::SpaceGuard,
@@ -65,6 +65,7 @@ pub struct Follower {
     /// See [`LogReport::lost_record`].
     lost_record: Option<RecordId>,
     reserve: FollowerReserve,
+    history_exchange: HistoryExchange,
 }
 
 impl Follower {
@@ -94,6 +95,7 @@ impl Follower {
             process_id,
             lost_record,
             reserve,
+            history_exchange: HistoryExchange::default(),
         });
         follower.refill_reserve(None).map(|()| follower)
     }
@@ -257,12 +259,16 @@ impl Follower {
                 return Err(ReplicationError::HandshakeNeeded);
             }
             Request::DiscardCopy { file_set: None, .. } => {
-                check_discard_without_history(&self.replica, epoch)?
+                self.history_exchange.check_discard(&self.replica, epoch)?
             }
             Request::Install { file_set, .. } | Request::DiscardCopy { file_set: Some(file_set), .. } => {
                 check_discarded_tail(&self.replica, file_set)?;
                 save_discarded_tail(&self.replica, file_set)
-                    .inspect_err(|error| self.record_failure(error))?
+                    .inspect_err(|error| self.record_failure(error))?;
+                self.history_exchange.record_comparison(epoch);
+            }
+            Request::ListMissingFiles { .. } if self.history_exchange.awaits_history(epoch) => {
+                return Ok((Response::MissingFiles(Vec::new()), Bytes::new()));
             }
             Request::ReserveSpace { reserve, .. } => {
                 self.refill_reserve(Some(reserve.length)).inspect_err(|error| self.record_failure(error))?

@@ -1,11 +1,13 @@
 //! A follower's last steps before a leader's log overwrites its own.
 
-use xalog_log::{Incarnation, IoAction, IoContext, LogError, metadata_file};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use xalog_log::{Identity, Incarnation, IoAction, IoContext, LogError, metadata_file};
 
 use crate::{
     error::{Result, fail},
     file_set::FileSet,
-    replica::Replica,
+    replica::{LogScanner, Replica},
 };
 
 const DISCARDED_FILE_SUFFIX: &str = ".discarded";
@@ -29,10 +31,11 @@ pub fn check_discarded_tail(
                 && last_writer.is_some_and(|Incarnation { id, .. }| is_lost(*id, tip.sequence))
         }
         // Only the headers show where the log of a damaged copy ends.
-        _ => replica.get_damage().is_some() && replica.get_identity() == Some(*identity),
+        _ => replica.get_damage().is_some(),
     };
     if may_have_lost_tail
-        && let Some(header) = replica.create_scanner().find_last_settled_header()?
+        && let Some(scanner) = create_store_scanner(replica, identity)
+        && let Some(header) = scanner.find_last_settled_header()?
         && header.incarnation != latest_tip.incarnation
         && is_lost(header.incarnation, header.first_sequence - 1)
     {
@@ -50,19 +53,49 @@ pub fn check_discarded_tail(
     Ok(())
 }
 
-/// A leader of release 0.3.0 requests a discard without its history. So only a copy that ends in its `epoch`, or is discarded
-/// already, is known to have no record that the group lacks.
-pub fn check_discard_without_history(replica: &Replica, epoch: u64) -> Result<()> {
-    if replica.get_reached_tip().is_none_or(|tip| tip.incarnation != epoch)
-        && !replica.staging.is_marked_incomplete()?
-    {
-        fail!(
-            Refused,
-            "its volume is too small for two copies, and a leader of release 0.3.0 does not show whether it has every \
-             record of this one; enlarge the volume, or move the directory aside"
-        );
+/// A leader of release 0.3.0 requests a discard without its history, which only its `Install` has. It sends that once no
+/// file is missing. So after a refused discard the follower lists none, and the installation fails after the comparison.
+#[derive(Default)]
+pub struct HistoryExchange {
+    /// Of the last leader whose discard was refused.
+    requested_epoch: AtomicU64,
+    /// Of the last leader whose history has passed [`check_discarded_tail`] and [`save_discarded_tail`].
+    compared_epoch: AtomicU64,
+}
+
+impl HistoryExchange {
+    /// Only a copy that ends in the leader's `epoch`, or is discarded already, needs no comparison.
+    pub fn check_discard(&self, replica: &Replica, epoch: u64) -> Result<()> {
+        if self.compared_epoch.load(Ordering::Relaxed) != epoch
+            && replica.get_reached_tip().is_none_or(|tip| tip.incarnation != epoch)
+            && !replica.staging.is_marked_incomplete()?
+        {
+            self.requested_epoch.store(epoch, Ordering::Relaxed);
+            fail!(
+                Refused,
+                "its volume is too small for two copies, and it deletes its own only after a leader of release 0.3.0 \
+                 has sent its history, which the next attempt does"
+            );
+        }
+        Ok(())
     }
-    Ok(())
+
+    pub fn awaits_history(&self, epoch: u64) -> bool {
+        self.requested_epoch.load(Ordering::Relaxed) == epoch
+            && self.compared_epoch.load(Ordering::Relaxed) != epoch
+    }
+
+    pub fn record_comparison(&self, epoch: u64) {
+        self.compared_epoch.store(epoch, Ordering::Relaxed);
+    }
+}
+
+/// Returns `None` for a copy of another store. If the copy's identity is damaged, its batches show whether they belong to
+/// the store with `identity`, whose salt is in their checksums.
+fn create_store_scanner<'a>(replica: &'a Replica, identity: &Identity) -> Option<LogScanner<'a>> {
+    let may_be_same_store =
+        replica.get_identity().map_or(replica.get_damage().is_some(), |own| own == *identity);
+    may_be_same_store.then(|| replica.create_scanner().with_salt(identity.salt))
 }
 
 /// Saves and reports the batches of this copy that the file set lacks. Those of a deposed leader were never acknowledged,
@@ -74,13 +107,12 @@ pub fn save_discarded_tail(
     let is_kept = |incarnation, sequence| {
         incarnation >= tip.incarnation || manifest.contains_point(incarnation, sequence, tip.sequence)
     };
-    // The installation refuses another store. Only a damaged copy has batches and no tip.
-    if replica.get_identity() != Some(*identity)
-        || replica.get_tip().is_some_and(|own_tip| is_kept(own_tip.incarnation, own_tip.sequence))
-    {
+    // The installation refuses another store.
+    let Some(scanner) = create_store_scanner(replica, identity) else { return Ok(()) };
+    // Only a damaged copy has batches and no tip.
+    if replica.get_tip().is_some_and(|own_tip| is_kept(own_tip.incarnation, own_tip.sequence)) {
         return Ok(());
     }
-    let scanner = replica.create_scanner();
     let batches = scanner.read_batches_after(|header| is_kept(header.incarnation, header.first_sequence))?;
     let Some(((first_header, _), (last_header, _))) = batches.first().zip(batches.last()) else {
         return Ok(());

@@ -169,11 +169,8 @@ impl Shared {
                     return self.resolve_separate_vote(id, vote, resolution).await;
                 }
             };
-            if result == Ok(Decision::Rollback) && !matches!(resolution, Resolution::LoggedCommit(_)) {
-                let releasing_stores = self.list_unlogged_releases(id, &resolution.list_stores()).await;
-                if !releasing_stores.is_empty() {
-                    result = Err(Undecided::Unprovable(releasing_stores));
-                }
+            if !matches!(resolution, Resolution::LoggedCommit(_)) {
+                result = self.check_releases(id, &resolution.list_stores(), result).await;
             }
             self.record_resolution(id, &result);
             // Nobody waits for an operator's decision, which a later attempt finds.

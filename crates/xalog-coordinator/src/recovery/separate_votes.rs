@@ -83,11 +83,14 @@ impl Shared {
             ((id, vote.clone()), resolution.list_stores(), to_expected_vote(vote));
         let (mut backoff, mut is_queued, mut decision) = (MIN_RESOLUTION_BACKOFF, true, None);
         loop {
-            let result = match (decision, resolution) {
+            let mut result = match (decision, resolution) {
                 (Some(decision), _) => Ok(decision),
                 (None, Resolution::Marked(transaction)) => transaction.find_decision(self).await,
                 (None, _) => self.find_unmarked_decision(id, &stores, &expected_vote).await,
             };
+            if decision.is_none() {
+                result = self.check_releases(id, &stores, result).await;
+            }
             decision = result.as_ref().ok().copied();
             let is_unprovable = matches!(result, Err(Undecided::Unprovable(_)));
             let pending_stores = match result {

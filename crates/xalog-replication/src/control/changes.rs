@@ -171,6 +171,9 @@ impl Machine {
     /// A demotion removes failover. So `member` must have lost its admission, without which it could not stand in for a
     /// failed voter either, or a stopping voter could not return without the demotion.
     fn should_demote(&self, member: &Member) -> bool {
+        if self.peers.find_responsive(member).is_some_and(|peer| self.is_unusable_witness(peer)) {
+            return self.lacks_restart_witnesses();
+        }
         self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS)
             && self.is_silent_for_other_voters(member)
             && (self.peers.has_lost_admission(member) || self.lacks_restart_witnesses())
@@ -192,7 +195,10 @@ impl Machine {
         // A demoted directory returns before it catches up, because it is a witness and a vote already.
         let is_available = |member: &&Member| match current.ids.contains(&member.id) {
             true => member.id == self.stored.id || !self.should_demote(member),
-            false => self.peers.find_responsive(member).is_some_and(|peer| self.has_own_view(peer)),
+            false => self
+                .peers
+                .find_responsive(member)
+                .is_some_and(|peer| self.has_own_view(peer) && !self.is_unusable_witness(peer)),
         };
         let ids: Vec<u64> = intended_voters.clone().filter(is_available).map(|member| member.id).collect();
         // A demotion never lowers the write quorum. Nor does an emptied voter, which is joining.

@@ -2,7 +2,7 @@
 //!
 //! Its next process needs witnesses like any other. No promise depends on a request, because any demotion is safe.
 
-use super::{Machine, Member, MemberRole};
+use super::{Heartbeat, Machine, Member, MemberRole};
 use crate::tuning::DEMOTION_TIMEOUT_TICKS;
 
 impl Machine {
@@ -20,8 +20,21 @@ impl Machine {
     pub(super) fn lacks_restart_witnesses(&self) -> bool {
         !self.stored.membership.is_blocking_quorum(|id| match id == self.stored.id {
             true => !self.is_stop_requested,
-            false => self.find_responsive_peer(id).is_some_and(|peer| peer.is_stop_requested == Some(false)),
+            false => self
+                .find_responsive_peer(id)
+                .is_some_and(|peer| peer.is_stop_requested == Some(false) && !self.is_unusable_witness(peer)),
         })
+    }
+
+    /// Whether this leader stops, the log of `peer` has stalled, and the successor may run release 0.3.0, whose witnesses
+    /// must store its epoch.
+    pub(super) fn is_unusable_witness(&self, peer: &Heartbeat) -> bool {
+        self.is_stop_requested
+            && self.is_leader()
+            && peer.is_log_stalled == Some(true)
+            && self.list_responsive_peers().any(|other| {
+                other.is_stop_requested.is_none() && self.stored.membership.is_voter(other.stored.id)
+            })
     }
 
     /// Whether this member's next process needs a demotion, for which the leader needs this process.
@@ -45,12 +58,19 @@ impl Machine {
         };
         let awaits_demotion = |member: &Member| {
             membership.is_voter(member.id)
-                && is_silent(member)
+                && (is_silent(member)
+                    || self.peers.find_responsive(member).is_some_and(|peer| self.is_unusable_witness(peer)))
                 && membership.is_write_quorum(|id| id != member.id && may_be_admitted(id))
         };
         membership.is_voter(self.stored.id)
             && self.lacks_restart_witnesses()
             && self.list_other_members().any(awaits_demotion)
+    }
+
+    /// The voters that may fail at one time, and at least 1.
+    pub fn count_spare_voters(&self) -> usize {
+        let voters = &self.stored.membership.voters;
+        voters.ids.len().saturating_sub(voters.write_quorum as usize).max(1)
     }
 
     pub fn knows_candidate(&self) -> bool {

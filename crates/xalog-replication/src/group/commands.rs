@@ -313,12 +313,14 @@ impl GroupMember {
                 self.machine.wait_until(|machine| machine.is_leader() || machine.find_leader().is_some()),
             )
         };
-        // A successor whose disk has stalled gives up its campaign, and the next candidate needs this process's vote.
-        if wait_for_election(LEADERSHIP_TRANSFER_TIMEOUT).await.is_err()
-            && cause == TransferCause::Shutdown
-            && self.machine.lock().knows_candidate()
-        {
-            let _ = wait_for_election(TICK_INTERVAL * VOTE_TIMEOUT_TICKS).await;
+        let mut result = wait_for_election(LEADERSHIP_TRANSFER_TIMEOUT).await;
+        // Each candidate whose disk has stalled gives up its campaign, and the next one needs this process's vote.
+        let spare_count = self.machine.lock().count_spare_voters();
+        for _ in 0..spare_count {
+            if result.is_ok() || cause != TransferCause::Shutdown || !self.machine.lock().knows_candidate() {
+                break;
+            }
+            result = wait_for_election(TICK_INTERVAL * VOTE_TIMEOUT_TICKS).await;
         }
         Ok(())
     }

@@ -91,6 +91,10 @@ pub struct LogScanner<'a> {
 }
 
 impl LogScanner<'_> {
+    pub fn with_salt(self, salt: u64) -> Self {
+        Self { salt: Some(salt), ..self }
+    }
+
     fn catch_damage<T>(&self, result: Result<T, LogError>) -> Result<Option<T>, LogError> {
         if self.is_damaged { catch_file_damage(result) } else { result.map(Some) }
     }

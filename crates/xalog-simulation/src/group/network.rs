@@ -73,6 +73,8 @@ pub struct NetworkState {
     pub max_delays_ms: BTreeMap<String, u64>,
     /// Applies to the calls outside a stream.
     pub is_call_lost: CallFilter,
+    /// `DiscardCopy` has no file set, as from a leader of release 0.3.0.
+    pub omits_discard_history: bool,
     /// The sender and the address of each `OpenFileSet`. A member sends one only to adopt a voter's files.
     pub file_set_requests: BTreeSet<(String, String)>,
     /// The addresses that resolve to another one. A connection keeps its destination.
@@ -94,6 +96,7 @@ impl Network {
             loss_probability: 0.0,
             max_delays_ms: BTreeMap::new(),
             is_call_lost: |_, _| false,
+            omits_discard_history: false,
             file_set_requests: BTreeSet::new(),
             connection_routes: BTreeMap::new(),
             stream_routes: BTreeMap::new(),
@@ -108,7 +111,10 @@ impl Network {
         self.0.lock().listeners.get(address).cloned().filter(|(host, _)| host.is_alive())
     }
 
-    async fn deliver_call(&self, address: &str, call: Call) -> Option<Reply> {
+    async fn deliver_call(&self, address: &str, mut call: Call) -> Option<Reply> {
+        if let Request::DiscardCopy { file_set, .. } = &mut call.request {
+            file_set.take_if(|_| self.0.lock().omits_discard_history);
+        }
         let Some((host, peer)) = self.find_listener(address) else {
             return refuse_heartbeat(&call).map(Err);
         };

@@ -340,6 +340,30 @@ fn a_leader_restarts_after_a_shutdown_beside_a_voter_with_a_stalled_disk() {
     cluster.wait_until_healthy();
 }
 
+/// A leader of release 0.3.0 accepts no witness with a stalled disk.
+#[test]
+fn only_the_shutdown_of_a_leader_demotes_a_stalled_voter_beside_one_of_release_0_3_0() {
+    for (stopped_index, is_demoted) in [(0, true), (2, false)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        cluster.nodes[2].omits_stop_request = true;
+        let node = &mut cluster.nodes[1];
+        (node.is_log_blocked, node.log_phase, node.remaining_write_count) =
+            (true, Some(LogPhase::Syncing), Some(0));
+        cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
+        assert_eq!(list_roles(&cluster), [VotingRole::Voter; 3]);
+        stop_node(&mut cluster, stopped_index);
+        let stalled_id = cluster.get_machine(1).stored.id;
+        let membership = &cluster.get_machine(2 - stopped_index).stored.membership;
+        assert_eq!(membership.is_voter(stalled_id), !is_demoted, "stopped_index={stopped_index}");
+        cluster.restart_node(stopped_index);
+        cluster.run_ticks(2);
+        cluster.wait_for_commit(10 * FAILOVER_TICKS);
+        let node = &mut cluster.nodes[1];
+        (node.is_log_blocked, node.log_phase, node.remaining_write_count) = (false, None, None);
+        cluster.wait_until_healthy();
+    }
+}
+
 #[test]
 fn a_shutdown_does_not_demote_a_voter_with_a_stalled_disk() {
     for stopped_index in [0, 2] {

@@ -1,5 +1,6 @@
 //! Members that stay down, distant learners, and the choice of the leader.
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use xalog_platform::simulated_scheduler::BLOCKING_JOB_POINT;
 
 use super::*;
@@ -88,6 +89,29 @@ fn successor_rebuilds_no_index_directly_after_the_first_checkpoint() {
         fixture.processes[LEADER_INDEX].member.prepare_shutdown().await;
         let successor = fixture.later_leaderships.select_next_some().await;
         assert!(!successor.engine.get_status().recovery.was_rebuilt, "the successor has rebuilt its index");
+    });
+}
+
+#[test]
+fn idle_leader_of_five_restarts_after_a_shutdown_although_the_disks_of_two_candidates_stall() {
+    run_schedule_with(5, async |mut fixture| {
+        fixture.commit_on_leader("before").await;
+        sleep(Duration::from_secs(10)).await;
+        // A member whose reads have stalled too does not campaign.
+        let stall_candidate = async |index: usize| loop {
+            let hold = fixture.processes[index].host.scheduler.hold_point(BLOCKING_JOB_POINT);
+            sleep(Duration::from_millis(1)).await;
+            if fixture.get_report(index).role == MemberRole::Candidate {
+                break hold;
+            }
+        };
+        let stalls = FuturesUnordered::from_iter((1..5).map(stall_candidate)).take(2).collect::<Vec<_>>();
+        let (_holds, ()) = tokio::join!(stalls, fixture.processes[LEADER_INDEX].member.prepare_shutdown());
+        fixture.kill_process(LEADER_INDEX);
+        sleep(Duration::from_secs(2)).await;
+        fixture.restart_process(LEADER_INDEX);
+        fixture.commit_on_leader("after").await;
+        assert_row_exists(&fixture.leader_engine, "before").await;
     });
 }
 

@@ -189,15 +189,30 @@ fn newer_disk_with_a_damaged_manifest_keeps_a_long_tail() {
 }
 
 #[test]
+fn newer_disk_with_a_damaged_identity_keeps_or_saves_its_tail() {
+    assert_tail_is_kept_or_saved(async |_, disk| disk.flip_bit("/data/log/identity", 20, 0));
+}
+
+async fn limit_space_to_one_copy(fixture: &mut Fixture, disk: &SimulatedDisk) {
+    fixture.kill_process(LEADER_INDEX);
+    fixture.commit_on_leader("row of the successor").await;
+    // The discard of the copy deletes this segment, which no file set has.
+    disk.write_file(format!("/data/log/{}", SegmentId::from_sealed_number(1 << 20)), &vec![0; 32 << 20]);
+    disk.flip_bit("/data/log/manifest", 20, 0);
+    commit_value(&fixture.leader_engine, "large", 4 << 20).await;
+    disk.set_capacity(disk.get_used_bytes() + (1 << 20));
+}
+
+#[test]
 fn newer_disk_without_space_for_two_copies_keeps_or_saves_its_tail() {
+    assert_tail_is_kept_or_saved(limit_space_to_one_copy);
+}
+
+#[test]
+fn newer_disk_keeps_or_saves_its_tail_if_the_request_for_a_discard_has_no_history() {
     assert_tail_is_kept_or_saved(async |fixture, disk| {
-        fixture.kill_process(LEADER_INDEX);
-        fixture.commit_on_leader("row of the successor").await;
-        // The discard of the copy deletes this segment, which no file set has.
-        disk.write_file(format!("/data/log/{}", SegmentId::from_sealed_number(1 << 20)), &vec![0; 32 << 20]);
-        disk.flip_bit("/data/log/manifest", 20, 0);
-        commit_value(&fixture.leader_engine, "large", 4 << 20).await;
-        disk.set_capacity(disk.get_used_bytes() + (1 << 20));
+        fixture.network.0.lock().omits_discard_history = true;
+        limit_space_to_one_copy(fixture, disk).await;
     });
 }
 

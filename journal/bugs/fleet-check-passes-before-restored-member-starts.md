@@ -9,6 +9,7 @@ Scripts: uploads/fleet-check-passes-before-restored-member-starts
 - **Cause:** The check sees only the members that answer.
 - **Proof for `status`:** Its arguments and every response equal those of a fleet that was never restored and has one member of each group down, which must pass.
 - **Fixed part:** `resolve --accept-data-loss` passed too. It now exits with 4 if a named store has never accepted a loss and has an unreachable member. It still passes for a store with an earlier restore.
+- **Changed test:** `resolve_accepts_the_data_loss_of_the_last_member_of_a_group` had left out `xalog accept-data-loss`, so it got this refusal. It now runs that step of the manual.
 - **Tried:** The manual's step requires that no member is `unreachable`, which is no fix.
 - **Left to try:** A flag with the cut's ID, which `restore` would print.
 - **Test:** The script, expected to fail. `status_fails_while_a_group_serves_without_the_restore_of_one_member` covers `resolve`.

@@ -174,8 +174,13 @@ async fn watcher_resolves_while_its_output_is_not_read_and_prints_its_lines_late
 /// The two listeners stand for members that are gone for good.
 #[tokio::test]
 async fn resolve_accepts_the_data_loss_of_the_last_member_of_a_group() {
-    let setup = Setup::start();
+    let mut setup = Setup::start();
     setup.start_coordinator(Some("k")).advance_to(Step::Delivered);
+    let node = &mut setup.cluster.nodes[0];
+    node.kill().unwrap();
+    let output = run_xalog(&["accept-data-loss", "--data-directory", node.data_directory.to_str().unwrap()]);
+    assert!(output.status.success(), "{output:?}");
+    node.start().unwrap();
     let mut endpoints = setup.cluster.get_endpoints();
     let client = Client::new(&endpoints[0], ClientOptions::default()).unwrap();
     let store_id = client.get_store_info(Default::default()).await.unwrap().point.unwrap().store_id;

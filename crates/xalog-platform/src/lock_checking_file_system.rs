@@ -5,7 +5,7 @@
 
 use std::{
     any::Any,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -24,10 +24,11 @@ fn read_file_id(path: &Path) -> io::Result<FileId> {
 }
 
 /// The operating system's file system, for the files of one store or decision log. Once it finds that a directory
-/// which it has locked or listed is no longer at its path, it opens, lists and changes no path any more.
+/// which it has locked is gone, or that one which it has listed or created is replaced, it opens, lists and changes no path any more.
 #[derive(Default)]
 pub struct LockCheckingFileSystem {
     directories: RwLock<BTreeMap<PathBuf, FileId>>,
+    locked_paths: RwLock<BTreeSet<PathBuf>>,
     /// Permanent, because a caller may take the error for damage, and try to repair the other directory.
     replaced_path: OnceLock<PathBuf>,
 }
@@ -40,6 +41,8 @@ impl LockCheckingFileSystem {
             match read_file_id(ancestor) {
                 Ok(file_id) if file_id == expected_id => {}
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                // Derived files may be deleted. The entry stays, because this may be the middle of a swap.
+                Err(_) if !self.locked_paths.read().contains(ancestor) => {}
                 _ => _ = self.replaced_path.set(ancestor.into()),
             }
         }
@@ -91,7 +94,13 @@ impl FileSystem for LockCheckingFileSystem {
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        self.check_path(path)?.create_directory(path)
+        let file_system = self.check_path(path)?;
+        // A directory that this process creates again is its own.
+        for ancestor in path.ancestors().take_while(|ancestor| matches!(ancestor.try_exists(), Ok(false))) {
+            self.directories.write().remove(ancestor);
+        }
+        file_system.create_directory(path)?;
+        self.record_directory(path)
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
@@ -105,6 +114,7 @@ impl FileSystem for LockCheckingFileSystem {
 
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
         let lock = self.check_path(path)?.lock_directory(path)?;
+        self.locked_paths.write().insert(path.into());
         self.record_directory(path).map(|()| lock)
     }
 
@@ -164,5 +174,19 @@ mod tests {
                 assert!(!file_path.exists());
             }
         }
+    }
+
+    #[test]
+    fn a_deleted_directory_that_was_only_listed_can_be_created_again() {
+        let (root, file_system) = (tempfile::tempdir().unwrap(), LockCheckingFileSystem::default());
+        let path = root.path().join("index");
+        fs::create_dir(&path).unwrap();
+        file_system.list_directory(&path).unwrap();
+        // Prevents the reuse of the inode.
+        let _handle = fs::File::open(&path).unwrap();
+        fs::remove_dir(&path).unwrap();
+        assert_eq!(file_system.list_directory(&path).unwrap_err().kind(), io::ErrorKind::NotFound);
+        file_system.create_directory(&path).unwrap();
+        file_system.create_file(&path.join("table")).unwrap();
     }
 }

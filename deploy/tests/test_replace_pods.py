@@ -32,7 +32,9 @@ def install_kubectl(directory: Path, script: str) -> dict[str, str]:
 def test_a_pod_that_stays_down_is_named_after_the_timeout_and_no_pod_is_deleted(tmp_path: Path) -> None:
     environment = install_kubectl(tmp_path, MOCK_KUBECTL.replace("${is_repeated:-false}", "false"))
     arguments = [str(SCRIPT_PATH), "xalog", "inventory", "1"]
-    result = subprocess.run(arguments, env=environment, check=False, capture_output=True, text=True, timeout=120)
+    result = subprocess.run(
+        arguments, env=environment, check=False, capture_output=True, text=True, timeout=120
+    )
     assert result.returncode == 1
     assert "/health/safe-to-stop of inventory-2 has failed for 1 s" in result.stderr
     assert "delete" not in (tmp_path / "kubectl.log").read_text()

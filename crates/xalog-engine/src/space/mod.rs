@@ -117,7 +117,10 @@ pub struct DiskSpace {
 impl DiskSpace {
     pub fn new(reserve: Arc<Reserve>) -> Self {
         Self {
-            peak_size: Mutex::new(PeakSize::new(reserve.get_length())),
+            // A former follower's file has an addition for the cleaner's output, which each new leader would multiply.
+            peak_size: Mutex::new(PeakSize::new(
+                reserve.get_length().min(reserved_file_system::VOTE_RESERVE_BYTES),
+            )),
             reserve,
             is_full: AtomicBool::new(false),
             available_bytes: AtomicU64::new(0),

@@ -307,6 +307,23 @@ async fn start_with_large_reserves(follower_count: usize) -> Setup {
     setup
 }
 
+/// A follower's reserve includes the cleaner's output, and a leader asks its followers for more than its own.
+#[test]
+fn a_leader_does_not_pass_the_reserve_on_that_it_had_as_a_follower() {
+    build_runtime().block_on(async {
+        let mut setup = start_with_large_reserves(0).await;
+        let usual_length = setup.get_engine().get_follower_reserve().length;
+        setup.crash_leader();
+        let path = Path::new(DATA_DIRECTORY).join("reserve");
+        let file = setup.leader_disk.get_file_system().open_for_writing(&path).unwrap();
+        file.allocate(3 * usual_length).and_then(|()| file.sync()).unwrap();
+        setup.start_leader().await;
+        sleep(Duration::from_secs(2)).await;
+        let length = setup.get_engine().get_follower_reserve().length;
+        assert!(length < 2 * usual_length, "{length} bytes instead of {usual_length}");
+    });
+}
+
 fn find_leading_follower(setup: &Setup) -> Option<usize> {
     (0..setup.follower_disks.len()).find(|index| setup.get_follower_report(*index).role == MemberRole::Leader)
 }
@@ -567,10 +584,14 @@ fn rows_can_be_deleted_after_another_process_has_filled_the_only_follower() {
 
 /// Another process fills the only follower `fill_delay` after the last write. File sets are slow until then.
 fn check_deletes_after_fill_during_late_file_set(cleans_log: bool, fill_delay: Duration) {
+    check_deletes_after_fill(Duration::from_secs(120), cleans_log, fill_delay);
+}
+
+fn check_deletes_after_fill(idle_time: Duration, cleans_log: bool, fill_delay: Duration) {
     build_runtime().block_on(async {
         let (mut setup, row_count) = (Setup::start(1, 100 * CAPACITY).await, count_rows(60));
         // The reserves shrink from their initial size to what the store needs.
-        sleep(Duration::from_secs(120)).await;
+        sleep(idle_time).await;
         setup.write_rows(0..row_count, Some(1)).await;
         setup.write_rows((0..row_count).step_by(4), None).await;
         setup.network.lock().file_delay = Duration::from_secs(1);
@@ -601,6 +622,18 @@ fn rows_can_be_deleted_after_the_only_follower_is_filled_directly_after_writes()
     for delay_ms in (0..1500).step_by(50) {
         eprintln!("the fill follows after {delay_ms} ms");
         check_deletes_after_fill_during_late_file_set(false, Duration::from_millis(delay_ms));
+    }
+}
+
+/// An open bug: see `journal/bugs/deletes-refused-after-follower-filled.md`.
+#[test]
+#[should_panic(expected = "is refused")]
+fn rows_can_be_deleted_after_a_fill_at_any_time_between_two_reports_of_the_only_follower() {
+    for (idle_ms, delay_ms) in
+        (120_000..121_000).step_by(100).flat_map(|idle| [100, 200, 300].map(|delay| (idle, delay)))
+    {
+        eprintln!("the fill follows {idle_ms} ms of idleness and {delay_ms} ms after the writes");
+        check_deletes_after_fill(Duration::from_millis(idle_ms), false, Duration::from_millis(delay_ms));
     }
 }
 

@@ -11,7 +11,7 @@ use xalog_proto::NodeState;
 use crate::support::{group::TestGroup, *};
 
 /// Several election timeouts. A slow machine only makes a test weaker.
-const OBSERVATION_TIME: Duration = Duration::from_secs(3);
+pub const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
 /// Keeps sending reads and writes to each member.
 pub async fn assert_nothing_is_served(group: &TestGroup) {

@@ -7,15 +7,19 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use xalog_client::{Client, operation};
 use xalog_harness::cluster::LocalNode;
-use xalog_log::{Manifest, metadata_file};
+use xalog_log::{
+    Identity, Manifest, SegmentId,
+    batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
+    metadata_file,
+};
 use xalog_platform::file_system::OsFileSystem;
 
 use crate::{
     check_store, fill_store,
-    outdated_copies::assert_nothing_is_served,
+    outdated_copies::{OBSERVATION_TIME, assert_nothing_is_served},
     support::{group::TestGroup, *},
 };
 
@@ -123,6 +127,11 @@ async fn seal_value(group: &TestGroup) -> Vec<PathBuf> {
     for _ in 0..40 {
         try_put(&client, "overwritten", vec![7; 20_000]).await.unwrap();
     }
+    clean_log(group).await
+}
+
+/// The part of [`seal_value`] after the writes.
+async fn clean_log(group: &TestGroup) -> Vec<PathBuf> {
     group.run_command(0, &["clean"]).assert_success();
     // Unlisted files, which wait to be recycled, may hold the value too.
     let list_sealed_segments = |process: &LocalNode| {
@@ -185,6 +194,165 @@ async fn a_sealed_segment_that_is_moved_out_of_the_leader_is_replaced_at_its_sta
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     let client = restart_leader(&mut group).await;
     assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("a recognizable value"));
+}
+
+/// A sole voter, which cannot leave its damage to a successor, and a learner. The learner's copy of the sealed segment
+/// with the value of "key" is of another incarnation.
+struct ForeignSegmentFixture {
+    group: TestGroup,
+    /// By member index.
+    paths: [PathBuf; 2],
+    own_bytes: Vec<u8>,
+    header_offsets: Vec<usize>,
+}
+
+impl ForeignSegmentFixture {
+    async fn start() -> Self {
+        let mut group = TestGroup::create_with_spares(2, 0);
+        group.members[0].serve_arguments = vec!["--segment-size=4MiB".into()];
+        group.restart_members();
+        group.run_command(0, &["add-member", "--learner", &group.members[1].get_endpoint()]).assert_success();
+        let client = group.create_client();
+        try_put(&client, "key", "a recognizable value").await.unwrap();
+        for index in 0..50 {
+            try_put(&client, &format!("row-{}", index % 25), vec![7; 100_000]).await.unwrap();
+        }
+        let path = clean_log(&group).await.remove(0);
+        let (name, own_bytes) = (path.file_name().unwrap(), fs::read(&path).unwrap());
+        let identity_path = path.with_file_name(xalog_log::IDENTITY_FILE_NAME);
+        let Identity { salt, .. } = metadata_file::read(&OsFileSystem, &identity_path).unwrap().unwrap();
+        let tag = SegmentTag::new(salt, SegmentId::from_file_name(name.to_str().unwrap()).unwrap());
+        let parse_header = |bytes: &[u8], offset: usize| {
+            BatchHeader::parse(&bytes[offset..][..BLOCK_SIZE], tag, offset as u32)
+        };
+        let offsets = (0..own_bytes.len()).step_by(BLOCK_SIZE);
+        let header_offsets =
+            Vec::from_iter(offsets.filter(|offset| parse_header(&own_bytes, *offset).is_some()));
+        assert!(header_offsets.len() > 1 && find_value_offset(&path).unwrap() < header_offsets[1]);
+
+        let mut foreign_bytes = own_bytes.clone();
+        for &offset in &header_offsets {
+            change_incarnation(&mut foreign_bytes[offset..][..BATCH_HEADER_SIZE]);
+            let [own, foreign] =
+                [&own_bytes, &foreign_bytes].map(|bytes| parse_header(bytes, offset).unwrap());
+            assert_ne!(own.incarnation, foreign.incarnation);
+        }
+        let learner_path = group.members[1].data_directory.join("log").join(name);
+        let fixture = Self { group, paths: [path, learner_path], own_bytes, header_offsets };
+        fixture.write_learner_segment(&foreign_bytes);
+        fixture
+    }
+
+    fn write_learner_segment(&self, bytes: &[u8]) {
+        fs::File::options().write(true).open(&self.paths[1]).unwrap().write_all_at(bytes, 0).unwrap();
+    }
+
+    /// Damages the leader's value and its first `header_count` headers. Returns the file's new content.
+    fn damage_leader_segment(&self, header_count: usize) -> Vec<u8> {
+        let path = &self.paths[0];
+        damage_file(path, find_value_offset(path).unwrap());
+        self.header_offsets.iter().take(header_count).for_each(|offset| damage_file(path, *offset));
+        fs::read(path).unwrap()
+    }
+
+    async fn assert_read_is_refused(&self, damaged_bytes: &[u8]) {
+        let result = try_get(&self.group.connect_to_leader().await, "key").await;
+        assert!(fs::read(&self.paths[0]).unwrap() == damaged_bytes, "the leader has taken a foreign batch");
+        assert_refused(result, xalog_proto::ErrorCode::DataCorrupted);
+    }
+
+    /// Shows that only the incarnation has prevented the repair.
+    async fn assert_own_segment_is_taken(&self) {
+        let client = self.group.connect_to_leader().await;
+        let is_repaired = async || {
+            try_get(&client, "key").await.is_ok() && fs::read(&self.paths[0]).unwrap() == self.own_bytes
+        };
+        wait_until("the segment is repaired", is_repaired).await;
+    }
+}
+
+/// Keeps `header` valid. A CRC is linear, so the change of its checksum does not depend on the segment's tag.
+fn change_incarnation(header: &mut [u8]) {
+    let old_checksum = crc32c::crc32c(&header[12..]);
+    header[32] ^= 1;
+    let difference = old_checksum ^ crc32c::crc32c(&header[12..]);
+    header[8..12].iter_mut().zip(difference.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+}
+
+#[tokio::test]
+async fn a_running_leader_takes_no_sealed_batch_of_another_incarnation() {
+    for header_count in [0, usize::MAX] {
+        let fixture = ForeignSegmentFixture::start().await;
+        fixture.assert_read_is_refused(&fixture.damage_leader_segment(header_count)).await;
+        fixture.write_learner_segment(&fixture.own_bytes);
+        fixture.assert_own_segment_is_taken().await;
+    }
+}
+
+/// It has never read the segment's first header, so only a later header or the batch's body identifies the segment.
+#[tokio::test]
+async fn a_restarted_leader_takes_no_sealed_batch_of_another_incarnation() {
+    for header_count in [1, usize::MAX] {
+        let mut fixture = ForeignSegmentFixture::start().await;
+        assert!(fixture.group.members[0].stop().unwrap().success());
+        let damaged_bytes = fixture.damage_leader_segment(header_count);
+        fixture.group.members[0].start().unwrap();
+        // The learner answers no repair until it has heard of the new epoch, so one read is not enough.
+        let start_time = Instant::now();
+        while start_time.elapsed() < OBSERVATION_TIME {
+            fixture.assert_read_is_refused(&damaged_bytes).await;
+            sleep(Duration::from_millis(50)).await;
+        }
+        if header_count == 1 {
+            fixture.write_learner_segment(&fixture.own_bytes);
+            fixture.assert_own_segment_is_taken().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_index_rebuild_takes_no_sealed_batch_of_another_incarnation() {
+    for header_count in [0, 1] {
+        let mut fixture = ForeignSegmentFixture::start().await;
+        assert!(fixture.group.members[0].stop().unwrap().success());
+        // A rebuild passes over a damaged value, but not over a damaged record header.
+        damage_file(&fixture.paths[0], BATCH_HEADER_SIZE);
+        let damaged_bytes = fixture.damage_leader_segment(header_count);
+        let leader = &mut fixture.group.members[0];
+        fs::remove_dir_all(leader.data_directory.join("index")).unwrap();
+        // It may exit at once.
+        let _ = leader.start();
+        assert_nothing_is_served(&fixture.group).await;
+        assert!(
+            fs::read(&fixture.paths[0]).unwrap() == damaged_bytes,
+            "the leader has taken a foreign batch"
+        );
+        fixture.write_learner_segment(&fixture.own_bytes);
+        fixture.group.members[0].restart().unwrap();
+        fixture.assert_own_segment_is_taken().await;
+    }
+}
+
+#[tokio::test]
+async fn a_failed_repair_logs_its_segment_and_cause() {
+    let fixture = ForeignSegmentFixture::start().await;
+    let name = fixture.paths[0].file_name().unwrap().to_str().unwrap();
+    let has_report = |cause: &str| {
+        let log = fs::read_to_string(&fixture.group.members[0].log_path).unwrap();
+        log.lines().any(|line| ["cannot repair", name, cause].iter().all(|part| line.contains(part)))
+    };
+    let damaged_bytes = fixture.damage_leader_segment(0);
+    fixture.assert_read_is_refused(&damaged_bytes).await;
+    for cause in ["no follower has supplied the batch at offset 0", "move the segment out of log/"] {
+        assert!(has_report(cause), "no report has the cause {cause:?}");
+    }
+    fixture.write_learner_segment(&damaged_bytes);
+    // The learner's damage proves a loss only once it has reported the segment as installed.
+    wait_until("the leader reports the loss", async || {
+        fixture.assert_read_is_refused(&damaged_bytes).await;
+        has_report("no member has an intact copy of the batch at offset 0")
+    })
+    .await;
 }
 
 fn damage_manifest(process: &LocalNode) {

@@ -401,6 +401,13 @@ async fn claim_passes_to_a_new_subject_in_format_4_beside_a_vote_without_an_owne
 
 #[tokio::test(start_paused = true)]
 async fn vote_without_an_owner_stays_with_its_application_in_format_4_after_handovers_and_restarts() {
+    // The vote's own subject, which is revoked by then, and a successor.
+    for deciding_name in ["a", "a5"] {
+        decide_vote_after_handovers(deciding_name).await;
+    }
+}
+
+async fn decide_vote_after_handovers(deciding_name: &str) {
     let format_rules = |names: &[&str]| {
         let subjects = Vec::from_iter(names.iter().map(|name| format!("{{ CN = '{name}' }}"))).join(", ");
         format!(
@@ -423,10 +430,11 @@ async fn vote_without_an_owner_stays_with_its_application_in_format_4_after_hand
     let decision = Request::Commit(CommitRequest { xid: owner.create_xid(1), ..Default::default() });
     for (index, names) in (2..).zip(["a", "a2", "a", "a3", "a4", "a5"].windows(2)) {
         if names[1] == "a5" {
-            // The vote's own subject is revoked.
             assert_eq!(
-                send_under_rules(&node, format_rules(names).as_bytes(), "a", decision.clone()).await,
-                None
+                send_under_rules(&node, format_rules(names).as_bytes(), deciding_name, decision.clone())
+                    .await,
+                None,
+                "the decision of {deciding_name}"
             );
         }
         let request = create_request(index, Completion::Commit);

@@ -153,6 +153,14 @@ async fn bounds_between_a_million_outcomes_get_a_retryable_refusal() {
     assert_eq!(increment_between_outcomes(20).await, ErrorCode::LockConflict);
 }
 
+/// An open bug: see `journal/bugs/unsatisfiable-increment-does-not-fail.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the unsatisfiable increment has not failed")]
+async fn bounds_between_a_million_outcomes_fail_the_increment() {
+    let code = increment_between_outcomes(20).await;
+    assert_eq!(code, ErrorCode::ConditionFailed, "the unsatisfiable increment has not failed");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_read_of_keys_that_are_always_held_ends() {
     let cases = [

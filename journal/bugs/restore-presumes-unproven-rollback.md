@@ -11,4 +11,4 @@ Scripts: none
 - **Cost:** A restore script needs a flag if a branch was stuck, or was in doubt in a backup of 0.3.0, which does not record the votes' order. A backup beside a stuck branch takes 1 s longer.
 - **Related:** [A wrong `--commit`](restore-commits-without-later-vote.md) is still accepted.
 - **Changed tests:** Those that restore a stuck branch, or a fleet under faults, pass `--presume-abort`, and expect the same rows.
-- **Test:** `a_fleet_restore_rolls_back_no_transaction_that_its_manager_has_committed` in `end_to_end/fleet/cut.rs`, `a_branch_in_doubt_since_before_the_base_follows_its_evidence_or_needs_a_flag` in `replication/archive/restore.rs`, and `votes_are_recent_only_if_all_follow_the_previous_round`.
+- **Test:** `a_fleet_restore_rolls_back_no_transaction_that_its_manager_has_committed` in `end_to_end/fleet/cut.rs`, `a_branch_in_doubt_since_before_the_base_follows_its_evidence_or_needs_a_flag` in `replication/archive/restore.rs`, and `votes_are_recent_only_if_all_follow_the_previous_round`. `a_fleet_restore_needs_no_flag_for_a_vote_after_the_start_of_its_backup` and `a_vote_after_the_previous_round_needs_no_flag` fail if `restore` asks about a recent vote.

@@ -55,10 +55,13 @@ async fn each_restore_point_has_the_rows_of_its_time_after_failovers_crashes_and
     archive.run_verify().assert_success();
     drop(archivers);
     assert!(fs::read_to_string(&node.process.log_path).unwrap().matches("ArchiveSource").count() < 20);
-    for (point, rows) in expectations {
+    for (step, (point, rows)) in expectations.into_iter().enumerate() {
+        // The branch "late" is in doubt until step 2.
+        let arguments: &[&str] = if step < 2 { &["--presume-abort"] } else { &[] };
         for (store_id, expected_rows) in store_ids.into_iter().zip(rows) {
             assert!(
-                archive.replay_store(point.round.unix_time_ms, store_id).await == expected_rows,
+                archive.replay_store_with(point.round.unix_time_ms, store_id, arguments).await
+                    == expected_rows,
                 "{point:?}"
             );
         }

@@ -324,6 +324,39 @@ async fn a_fleet_restore_commits_no_transaction_that_lacks_a_vote() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fleet_restore_needs_no_flag_for_a_vote_after_the_start_of_its_backup() {
+    let fleet = Fleet::start(2, &[]).await;
+    // The backup waits for this branch, so later ones can vote before its cut.
+    fleet.prepare_branch("stuck", 0).await;
+    let mut vote_count = 0;
+    // A slow machine may complete no vote during that wait.
+    let restore_without_flag = async || {
+        let mut command = std::process::Command::new(EXECUTABLE);
+        command.args(["backup", &fleet.get_backup_flag(), LONG_HOLD_FLAG, "--endpoints"]);
+        command.arg(fleet.cluster.get_endpoints().join(","));
+        let backup = tokio::task::spawn_blocking(move || CommandResult::from(command.output().unwrap()));
+        while !backup.is_finished() {
+            vote_count += 1;
+            fleet.prepare_branch(&format!("vote-{vote_count:06}"), 1).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        backup.await.unwrap().assert_success();
+        let manifest: serde_json::Value =
+            serde_json::from_str(&fleet.read_manifest_without_checksum()).unwrap();
+        let transactions = manifest["in_doubt_transactions"].as_array().unwrap().iter();
+        let mut flags =
+            Vec::from_iter(transactions.map(|item| format!("--rollback={}", item["xid"].as_str().unwrap())));
+        // Only the last vote of the cut gets no flag.
+        flags.sort();
+        flags.pop();
+        let result = fleet.restore_backup("restored", &Vec::from_iter(flags.iter().map(String::as_str)));
+        assert!(matches!(result.exit_code, Some(0 | 4)), "{result:?}");
+        result.exit_code == Some(0)
+    };
+    wait_until("the restore needs no flag for the last vote", restore_without_flag).await;
+}
+
 #[tokio::test]
 async fn a_fleet_restore_rolls_back_no_transaction_that_its_manager_has_committed() {
     let mut fleet = Fleet::start(2, &[]).await;

@@ -132,16 +132,19 @@ impl TestArchive {
         let (mut node, store_id) = (TestNode::start(), store_id.to_string());
         node.process.kill().unwrap();
         fs::remove_dir_all(&node.process.data_directory).unwrap();
-        let arguments =
-            [&["--store-id", &store_id, "--accept-data-loss", "--presume-abort"], arguments].concat();
+        let arguments = [&["--store-id", &store_id, "--accept-data-loss"], arguments].concat();
         self.run_restore(&node.process.data_directory, &arguments).assert_success();
         node.process.start().unwrap();
         node
     }
 
     pub async fn replay_store(&self, unix_time_ms: u64, store_id: StoreId) -> Rows {
+        self.replay_store_with(unix_time_ms, store_id, &[]).await
+    }
+
+    pub async fn replay_store_with(&self, unix_time_ms: u64, store_id: StoreId, arguments: &[&str]) -> Rows {
         self.run_plan(unix_time_ms).assert_success();
-        read_rows(&self.start_restored_node(store_id, &[]).create_client()).await
+        read_rows(&self.start_restored_node(store_id, arguments).create_client()).await
     }
 }
 

@@ -16,6 +16,9 @@ use xalog_log::StoreId;
 use super::{fixture::*, load::*};
 use crate::support::{delaying_proxy::start_delaying_proxy, group::TestGroup, *};
 
+/// For `xalog restore`. A failover keeps votes in doubt for several rounds.
+const FAILOVER_ARGUMENTS: &[&str] = &["--presume-abort"];
+
 struct History {
     archive: TestArchive,
     store_ids: Vec<StoreId>,
@@ -88,7 +91,7 @@ impl History {
             let plan = self.archive.read_plan();
             let mut rows = Vec::new();
             for store_id in &self.store_ids {
-                let node = self.archive.start_restored_node(*store_id, &[]);
+                let node = self.archive.start_restored_node(*store_id, FAILOVER_ARGUMENTS);
                 assert_eq!(list_in_doubt(&node.create_client()).await, [""; 0]);
                 rows.push(read_rows(&node.create_client()).await);
             }
@@ -143,7 +146,10 @@ async fn full_scale_loss_of_a_site_at_the_default_round_interval() {
         let mut keys = Rows::new();
         for store_id in &history.store_ids {
             keys.extend(
-                read_rows(&history.archive.start_restored_node(*store_id, &[]).create_client()).await,
+                read_rows(
+                    &history.archive.start_restored_node(*store_id, FAILOVER_ARGUMENTS).create_client(),
+                )
+                .await,
             );
         }
         let lost_bookings = history.bookings.iter().filter(|(key, _)| !keys.contains_key(*key));

@@ -1,6 +1,10 @@
 //! `xalog plan-restore` and `xalog restore --plan` in particular cases.
 
-use std::{fs, process::Stdio, time::Duration};
+use std::{
+    fs,
+    process::Stdio,
+    time::{Duration, Instant},
+};
 
 use xalog_client::{
     Branch,
@@ -59,6 +63,7 @@ async fn a_branch_in_doubt_since_before_the_base_follows_its_evidence_or_needs_a
     archive
         .run_restore(&data_directory, &["--rehearsal", flags[0], flags[1]])
         .assert_failure(4, "1:undecided: (");
+    let flags = [flags[0], flags[1], "--presume-abort"];
     for node in &nodes {
         let restored_node = archive.start_restored_node(node.process.read_store_id().unwrap(), &flags);
         let mut rows = read_rows(&restored_node.create_client()).await;
@@ -74,6 +79,39 @@ async fn start_archived_nodes() -> ([TestNode; 2], TestArchive, ChildProcess) {
     let archiver = archive.start_archiver(&nodes.each_ref().map(|node| node.process.get_endpoint()), &[]);
     archive.wait_for_restore_point().await;
     (nodes, archive, archiver)
+}
+
+#[tokio::test]
+async fn a_vote_after_the_previous_round_needs_no_flag() {
+    let (nodes, archive, _archiver) = start_archived_nodes().await;
+    let (client, reader) = (nodes[0].create_client(), archive.open_reader());
+    let start_time = Instant::now();
+    // A vote that overlaps a round may count as an earlier one, and an incomplete round is no restore point.
+    for attempt_number in 0.. {
+        let name = format!("recent-{attempt_number}");
+        let first_number = archive.wait_for_restore_point().await.round.number;
+        prepare_branch(&client, &name, vec![put(name.clone(), "")]).await;
+        let last_number = archive.wait_for_restore_point().await.round.number;
+        for number in first_number..=last_number {
+            let point = reader.read_round(number).await.unwrap().restore_point.unwrap();
+            archive.run_plan(point.round.unix_time_ms).assert_success();
+            if archive.read_plan()["in_doubt_transactions"].to_string().contains(&name) {
+                break;
+            }
+        }
+        assert_eq!(archive.read_plan()["in_doubt_transactions"][0]["is_presumed_abort"], true);
+        let result = archive.run_restore(&archive.directory.path().join(&name), &["--rehearsal"]);
+        if result.exit_code == Some(0) {
+            return;
+        }
+        assert!(
+            start_time.elapsed() < LONG_TIMEOUT,
+            "the first point after each vote needs a flag: {result:?}"
+        );
+        result.assert_failure(4, "--presume-abort");
+        let request = xalog_proto::RollbackRequest { xid: Some(create_xid(&name)), ..Default::default() };
+        client.rollback(request).await.unwrap();
+    }
 }
 
 #[tokio::test]

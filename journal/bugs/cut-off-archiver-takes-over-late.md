@@ -8,4 +8,4 @@ Scripts: none
 - **Fix:** An archiver that reaches every store rewrites `last-round/heartbeat.marker` every 3 s of a long round. The backoff ends after 10 s without a round or a heartbeat. On real processes, with the other archiver killed after 50 s, the takeover took 10 s instead of 22 s.
 - **Option that lost:** Ending the backoff after 10 s without a round, which would starve a healthy archiver with long rounds.
 - **Cost:** Those PUTs, and one GET for each round interval of a backoff.
-- **Test:** `a_writer_has_stopped_once_neither_a_round_nor_a_heartbeat_follows` covers the rule, but not its use by the archiver.
+- **Test:** `a_writer_has_stopped_once_neither_a_round_nor_a_heartbeat_follows` covers the rule, but not its use by the archiver. It fails if the rule ignores the heartbeat, or never reports a stop.

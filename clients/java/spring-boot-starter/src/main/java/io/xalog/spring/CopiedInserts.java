@@ -2,8 +2,10 @@ package io.xalog.spring;
 
 import com.google.common.collect.MapMaker;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.hibernate.Hibernate;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
@@ -22,6 +24,8 @@ import org.hibernate.type.Type;
 final class CopiedInserts {
     /** Maps each such element that is an entity, and each owner, to the property. The keys are compared by identity. */
     private static final Map<Object, String> MARKS = new MapMaker().weakKeys().makeMap();
+    /** The collections into which a merge has copied a changed one. They are compared by identity. */
+    private static final Set<Object> MERGE_TARGETS = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
     private CopiedInserts() {
     }
@@ -33,6 +37,37 @@ final class CopiedInserts {
                 recordNewElements(activity, session, session.getEntityPersister(entityName, entity), entity);
             }
         });
+    }
+
+    /** Must follow session's merge of entity into copy. Either may be null. */
+    static void recordMerge(SessionImplementor session, Object entity, Object copy) {
+        EntityActivity.publishEvent(activity -> {
+            if (entity != null && copy != null && entity != copy && activity.isTracked(entity)) {
+                EntityPersister persister = session.getEntityPersister(null, copy);
+                Object[] values = persister.getValues(entity);
+                for (int index = 0; index < values.length; index++) {
+                    if (values[index] instanceof PersistentCollection<?> collection && collection.wasInitialized()
+                            && collection.isDirty()) {
+                        Optional.ofNullable(persister.getValue(copy, index)).ifPresent(MERGE_TARGETS::add);
+                    }
+                }
+            }
+        });
+    }
+
+    /**
+     * Whether a merge would replace the snapshot of the copy's collection with that of entity, which lacks the rows
+     * that an earlier merge has inserted. Hibernate does that in the first merge into each collection, except a map.
+     */
+    private static boolean isSnapshotCopied(
+            SessionImplementor session, EntityPersister persister, Object entity, int index) {
+        Object value = persister.getValue(entity, index);
+        if (!(value instanceof PersistentCollection) || value instanceof Map) {
+            return false;
+        }
+        Object copy = session.getPersistenceContextInternal()
+                .getEntity(session.generateEntityKey(persister.getIdentifier(entity, session), persister));
+        return copy == null || !MERGE_TARGETS.contains(persister.getValue(copy, index));
     }
 
     /** Must run in each flush of the session that manages entity. */
@@ -59,6 +94,11 @@ final class CopiedInserts {
             Type elementType =
                     type instanceof CollectionType collection ? collection.getElementType(session.getFactory()) : type;
             boolean hasNewElements = hasNewRows(session, values[index]);
+            boolean hasOutdatedSnapshot = property.equals(MARKS.get(entity)) || hasNewElements
+                    && (MARKS.containsKey(entity) || activity.hasWritten(entity, persister.getPropertyNames()[index]));
+            if (hasOutdatedSnapshot && isSnapshotCopied(session, persister, entity, index)) {
+                refuseInsert(property);
+            }
             if (elementType.isEntityType()
                     && persister.getPropertyCascadeStyles()[index].doCascade(CascadingActions.MERGE)) {
                 for (Object element : listLoadedEntities(values[index]).toList()) {

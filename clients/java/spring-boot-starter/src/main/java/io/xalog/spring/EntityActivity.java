@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,8 +53,12 @@ final class EntityActivity {
     private final Map<Object, EntityState> flushedMerges = new IdentityHashMap<>();
     /** Includes the merges before a clear, which a query's automatic flush may have written without an event. */
     private final Map<Object, Merge> latestMerges = new IdentityHashMap<>();
-    /** By instance, a property in which its merge has replaced the transaction's change to another copy. */
-    private final Map<Object, String> overwrittenProperties = new IdentityHashMap<>();
+    /** By instance, the properties in which its merge has replaced the transaction's change to another copy. */
+    private final Map<Object, Set<String>> overwrittenProperties = new IdentityHashMap<>();
+    /** By merged row, the properties that a later deletion has discarded. */
+    private final Map<Row, Set<String>> discardedProperties = new HashMap<>();
+    /** The rows with an UPDATE or INSERT after a merge. A soft deletion would keep its values. */
+    private final Set<Row> rowsWrittenAfterMerge = new HashSet<>();
     /** Those that a callback such as PreUpdate sets. It sets them again when an older instance is written. */
     private final Set<Property> callbackProperties = new HashSet<>();
     /** The values of the entity that the provider is flushing, or null if its row is not tracked. */
@@ -126,6 +131,11 @@ final class EntityActivity {
         return findState(entity) != null;
     }
 
+    /** Whether the transaction has written a property in the row of entity, which must be tracked. */
+    boolean hasWritten(Object entity, String name) {
+        return listWrittenProperties(findState(entity).getRow()).contains(name);
+    }
+
     /** Returns false if entity already has one. */
     boolean addCommitAction(Object entity, Runnable action) {
         return commitActions.putIfAbsent(entity, action) == null;
@@ -157,8 +167,34 @@ final class EntityActivity {
             names.addAll(copyState.listChanges());
         }
         Object copy = copyState == null ? copiesByRow.get(state.getRow()) : copyState.entity();
-        listOutdatedProperties(state, getLatestState(state), names, copy).stream().sorted().findFirst()
-                .ifPresent(name -> overwrittenProperties.putIfAbsent(entity, name));
+        listOutdatedProperties(state, getLatestState(state), names, copy)
+                .forEach(name -> overwrittenProperties.computeIfAbsent(entity, key -> new TreeSet<>()).add(name));
+        discardedProperties.put(state.getRow(), Set.of());
+    }
+
+    void recordUpdateOrInsert(Supplier<Row> row) {
+        if (!discardedProperties.isEmpty() && discardedProperties.containsKey(row.get())) {
+            rowsWrittenAfterMerge.add(row.get());
+        }
+    }
+
+    /** names supplies the properties whose values have no effect on what the deletion removes. */
+    void recordDeletion(Supplier<Row> row, Supplier<Set<String>> names) {
+        if (!discardedProperties.isEmpty()) {
+            discardedProperties.computeIfPresent(row.get(), (key, oldNames) -> names.get());
+        }
+    }
+
+    /** Whether the transaction has merged entity and then deleted its row, without writing the property. */
+    boolean isDiscarded(Object entity, String name) {
+        EntityState state = statesByEntity == null ? null : statesByEntity.get(entity);
+        return state != null && !rowsWrittenAfterMerge.contains(state.getRow())
+                && discardedProperties.getOrDefault(state.getRow(), Set.of()).contains(name);
+    }
+
+    /** Each update of row sets the property, whatever value the instance has. */
+    void recordGeneratedProperty(Row row, String name) {
+        callbackProperties.add(new Property(row.entityType, name));
     }
 
     /** copyState supplies the current state of the merge's result, or null if no flush will write that. */
@@ -265,7 +301,8 @@ final class EntityActivity {
 
     /** Names a property in which a merge of state's entity has undone this transaction's change, or returns null. */
     String findOverwrittenProperty(EntityState state) {
-        return overwrittenProperties.get(state.entity());
+        return overwrittenProperties.getOrDefault(state.entity(), Set.of()).stream()
+                .filter(name -> !isDiscarded(state.entity(), name)).findFirst().orElse(null);
     }
 
     /** The result of the latest merge of state's entity, or null if the row may have other values than the entity. */

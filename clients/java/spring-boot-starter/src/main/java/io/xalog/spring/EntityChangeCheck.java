@@ -246,7 +246,8 @@ final class EntityChangeCheck {
                     for (EntityState state : entities.listStates()) {
                         checkMerge(state);
                         if (activity.hasMerged(state)) {
-                            OutdatedEntities.checkWrite(state.entity(), name -> true, state.listChanges()::contains);
+                            OutdatedEntities.checkWrite(state.entity(),
+                                    name -> !activity.isDiscarded(state.entity(), name), state.listChanges()::contains);
                         }
                         markOutdatedProperties(state, () -> activity.getLatestState(state), true);
                     }

@@ -206,6 +206,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             return listNames(index -> names.contains(mapping.names[index])
                     && mapping.kinds[index] != PropertyKind.IGNORED && !isUnloadedCollection(values[index])
                     && values[index] != LazyPropertyInitializer.UNFETCHED_PROPERTY
+                    && (copy == null || !mapping.isShared(index, values[index], copyValues[index]))
                     && (copy == null || !(reference instanceof State known)
                             || known.baseline[index] instanceof CollectionValue value && value.elements == null
                             || mapping.isChanged(index, copyValues[index], known.baseline[index])));
@@ -356,6 +357,12 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                 values[index] = copyValue(types[index], values[index], persister.getFactory(), isStored);
             }
             return values;
+        }
+
+        /** A merge gives the copy the original's own mutable value if both are equal. Each change then reaches both. */
+        boolean isShared(int index, Object value, Object otherValue) {
+            return value != null && value == otherValue && types[index] instanceof BasicType<?>
+                    && types[index].isMutable();
         }
 
         boolean isChanged(int index, Object value, Object copy) {

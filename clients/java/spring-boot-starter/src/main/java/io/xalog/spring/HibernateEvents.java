@@ -2,12 +2,15 @@ package io.xalog.spring;
 
 import io.xalog.spring.EntityActivity.Row;
 import io.xalog.spring.EntityActivity.Write;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hibernate.Hibernate;
 import org.hibernate.annotations.DynamicUpdate;
 import org.hibernate.engine.spi.EntityKey;
@@ -31,12 +34,21 @@ import org.hibernate.event.spi.PostCollectionRemoveEvent;
 import org.hibernate.event.spi.PostCollectionRemoveEventListener;
 import org.hibernate.event.spi.PostCollectionUpdateEvent;
 import org.hibernate.event.spi.PostCollectionUpdateEventListener;
+import org.hibernate.event.spi.PostDeleteEvent;
+import org.hibernate.event.spi.PostDeleteEventListener;
+import org.hibernate.event.spi.PostInsertEvent;
+import org.hibernate.event.spi.PostInsertEventListener;
 import org.hibernate.event.spi.PostUpdateEvent;
 import org.hibernate.event.spi.PostUpdateEventListener;
 import org.hibernate.event.spi.RefreshContext;
 import org.hibernate.event.spi.RefreshEvent;
 import org.hibernate.event.spi.RefreshEventListener;
+import org.hibernate.generator.Generator;
+import org.hibernate.generator.internal.CurrentTimestampGeneration;
+import org.hibernate.metamodel.mapping.AttributeMapping;
+import org.hibernate.metamodel.mapping.BasicValuedModelPart;
 import org.hibernate.persister.entity.EntityPersister;
+import org.hibernate.persister.entity.UnionSubclassEntityPersister;
 import org.springframework.util.ObjectUtils;
 
 /**
@@ -46,7 +58,7 @@ import org.springframework.util.ObjectUtils;
 record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventListener, FlushEventListener,
         ClearEventListener, PostUpdateEventListener, PostCollectionRecreateEventListener,
         PostCollectionRemoveEventListener, PostCollectionUpdateEventListener, RefreshEventListener,
-        FlushEntityEventListener {
+        FlushEntityEventListener, PostInsertEventListener, PostDeleteEventListener {
     private static final Set<SessionFactoryImplementor> FACTORIES = Collections.newSetFromMap(new WeakHashMap<>());
 
     private record EntityType(SessionFactoryImplementor factory, String rootEntityName) {
@@ -70,6 +82,8 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
         registry.getEventListenerGroup(EventType.FLUSH).appendListener(this);
         registry.getEventListenerGroup(EventType.CLEAR).appendListener(this);
         registry.getEventListenerGroup(EventType.POST_UPDATE).appendListener(this);
+        registry.getEventListenerGroup(EventType.POST_INSERT).appendListener(this);
+        registry.getEventListenerGroup(EventType.POST_DELETE).appendListener(this);
         registry.getEventListenerGroup(EventType.POST_COLLECTION_RECREATE).appendListener(this);
         registry.getEventListenerGroup(EventType.POST_COLLECTION_REMOVE).appendListener(this);
         registry.getEventListenerGroup(EventType.POST_COLLECTION_UPDATE).appendListener(this);
@@ -109,7 +123,10 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
             if (entity != null && !session.getPersistenceContextInternal().isEntryFor(entity)) {
                 checkRow(session, event.getEntityName(), entity);
                 CopiedInserts.checkMerge(session, event.getEntityName(), entity);
-                OutdatedEntities.checkWrite(entity, name -> true, name -> true);
+                List<EntityActivity> activities = new ArrayList<>();
+                EntityActivity.publishEvent(activities::add);
+                OutdatedEntities.checkMerge(
+                        entity, name -> activities.stream().anyMatch(activity -> activity.isDiscarded(entity, name)));
                 EntityActivity.publishEvent(activity -> activity.recordMergeStart(entity,
                         row -> new HibernateEntities(session).captureStoredState(
                                 session.getPersistenceContextInternal().getEntity((EntityKey) row.key()))));
@@ -159,6 +176,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
 
     @Override
     public void onMerge(MergeEvent event) {
+        CopiedInserts.recordMerge(event.getSession(), event.getEntity(), findInstance(event.getResult()));
         EntityActivity.publishEvent(activity -> activity.recordMerge(event.getEntity(), () -> {
             EntityState copyState =
                     new HibernateEntities(event.getSession()).captureStoredState(findInstance(event.getResult()));
@@ -194,8 +212,57 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
         }
         EntityActivity.publishEvent(activity -> {
             Row row = createRow(event.getPersister(), event.getId());
-            listDirtyNames(event).forEach(name -> activity.recordWrite(() -> new Write(row, name, event.getEntity())));
+            activity.recordUpdateOrInsert(() -> row);
+            for (String name : listDirtyNames(event)) {
+                activity.recordWrite(() -> new Write(row, name, event.getEntity()));
+                // Another generator may compute its value from the instance's outdated one.
+                if (findGenerator(event.getPersister(), name) instanceof CurrentTimestampGeneration generator
+                        && generator.generatesOnUpdate()) {
+                    activity.recordGeneratedProperty(row, name);
+                }
+            }
         });
+    }
+
+    private static Generator findGenerator(EntityPersister persister, String name) {
+        AttributeMapping attribute = persister.findAttributeMapping(name);
+        return attribute == null ? null : attribute.getGenerator();
+    }
+
+    @Override
+    public void onPostInsert(PostInsertEvent event) {
+        if (event.getId() != null) {
+            EntityActivity.publishEvent(
+                    activity -> activity.recordUpdateOrInsert(() -> createRow(event.getPersister(), event.getId())));
+        }
+    }
+
+    /** An outdated association or collection would decide to which rows the deletion cascades. */
+    @Override
+    public void onPostDelete(PostDeleteEvent event) {
+        EntityPersister persister = event.getPersister();
+        EntityActivity.publishEvent(activity -> activity.recordDeletion(() -> createRow(persister, event.getId()),
+                () -> Stream.of(persister.getPropertyNames()).filter(name -> findTable(persister, name) != null)
+                        .collect(Collectors.toSet())));
+    }
+
+    /** Returns null unless the property is a basic value. */
+    private static String findTable(EntityPersister persister, String name) {
+        return persister.findAttributeMapping(name) instanceof BasicValuedModelPart column
+                ? column.getContainingTableExpression() : null;
+    }
+
+    /**
+     * Whether an update of dirtyNames is known to skip the table of a property. A version or a generated value may
+     * add a table, and with one table for each class, the mapping of an inherited property names another table.
+     */
+    private static boolean isTableSkipped(EntityPersister persister, List<String> dirtyNames, String name) {
+        String table = findTable(persister, name);
+        return table != null && !(persister instanceof UnionSubclassEntityPersister) && !persister.isVersioned()
+                && Stream.of(persister.getPropertyNames()).map(other -> findGenerator(persister, other))
+                        .noneMatch(generator -> generator != null && generator.generatesOnUpdate())
+                && !dirtyNames.isEmpty() && dirtyNames.stream().map(dirtyName -> findTable(persister, dirtyName))
+                        .allMatch(dirtyTable -> dirtyTable != null && !dirtyTable.equalsIgnoreCase(table));
     }
 
     private static List<String> listDirtyNames(PostUpdateEvent event) {
@@ -211,7 +278,8 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
         boolean isDynamic = persister.getMappedClass().isAnnotationPresent(DynamicUpdate.class);
         OutdatedEntities.checkWrite(event.getEntity(),
                 name -> (!isDynamic || dirtyNames.contains(name)) && !persister.getPropertyTypes()[
-                        List.of(persister.getPropertyNames()).indexOf(name)].isCollectionType(),
+                        List.of(persister.getPropertyNames()).indexOf(name)].isCollectionType()
+                        && !isTableSkipped(persister, dirtyNames, name),
                 dirtyNames::contains);
         dirtyNames.forEach(name -> OutdatedEntities.recordAssignment(event.getEntity(), name));
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -110,21 +111,39 @@ final class OutdatedEntities {
     static void checkWrite(Object entity, Predicate<String> isWritten, Predicate<String> isAssigned) {
         MARKS.getOrDefault(entity, Map.of()).entrySet().stream()
                 .filter(mark -> isWritten.test(mark.getKey()) && (mark.getValue() || !isAssigned.test(mark.getKey())))
-                .findFirst().ifPresent(mark -> refuseCommit(new IllegalStateException("this transaction has updated or"
-                        + " merged an outdated entity, and could undo the change that another one made to "
-                        + entity.getClass().getName() + "." + mark.getKey()
-                        + " in its own copy; refresh the entity or load it again before you change it")));
+                .findFirst().ifPresent(mark -> refuseCommit(createFailure(entity, mark.getKey())));
+    }
+
+    /** Like {@link #checkWrite}, for a merge. The commit evaluates isDiscarded, because a deletion may follow. */
+    static void checkMerge(Object entity, Predicate<String> isDiscarded) {
+        MARKS.getOrDefault(entity, Map.of()).forEach((name, forbidsAssignment) -> {
+            if (forbidsAssignment) {
+                refuseCommit(createFailure(entity, name), () -> isDiscarded.test(name));
+            }
+        });
+    }
+
+    private static IllegalStateException createFailure(Object entity, String name) {
+        return new IllegalStateException("this transaction has updated or merged an outdated entity, and could undo"
+                + " the change that another one made to " + entity.getClass().getName() + "." + name
+                + " in its own copy; refresh the entity or load it again before you change it");
     }
 
     /** The application could catch an exception from a flush, and commit. */
     static void refuseCommit(IllegalStateException failure) {
+        refuseCommit(failure, () -> false);
+    }
+
+    private static void refuseCommit(IllegalStateException failure, BooleanSupplier isExempt) {
         TransactionSynchronizationRegistry registry =
                 jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
         if (registry.getTransactionStatus() != Status.STATUS_ACTIVE) {
             throw failure;
         }
         registry.registerInterposedSynchronization(new EntityManagerFactoryCheck.BeforeCompletion(() -> {
-            throw failure;
+            if (!isExempt.getAsBoolean()) {
+                throw failure;
+            }
         }));
     }
 }

@@ -202,6 +202,49 @@ class EarlierEntityTest extends EntityFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondMergeDoesNotInsertAnElementAgain(boolean isInOneTransaction) throws Throwable {
+        runJpaRequest(request -> request.runReadOnlyTransaction(() -> {
+            Invoice invoice = request.manager().find(Invoice.class, 1);
+            assertEquals(0, invoice.notes.size());
+            Runnable save = () -> {
+                request.getCurrentManager().merge(invoice);
+                request.getCurrentManager().flush();
+                request.getCurrentManager().clear();
+            };
+            Runnable firstSave = () -> {
+                invoice.notes.add("booked");
+                save.run();
+            };
+            if (!isInOneTransaction) {
+                bookSlot(request, firstSave);
+            }
+            assertRefused("Invoice.notes", () -> commitWork(request, () -> {
+                if (isInOneTransaction) {
+                    firstSave.run();
+                }
+                save.run();
+            }));
+        }));
+        assertEquals(isInOneTransaction ? List.of() : List.of("booked"),
+                plainTemplate.queryForList("SELECT notes FROM notes", String.class));
+    }
+
+    @Test
+    void entityWithANewElementMayBeMergedRepeatedlyIntoOneCopy() throws Throwable {
+        runJpaRequest(request -> {
+            Invoice invoice = request.manager().find(Invoice.class, 1);
+            assertEquals(0, invoice.notes.size());
+            request.rollBackTransaction();
+            invoice.notes.add("booked");
+            for (int index = 0; index < 3; index++) {
+                commitWork(request, () -> request.manager().merge(invoice));
+            }
+        });
+        assertEquals(List.of("booked"), plainTemplate.queryForList("SELECT notes FROM notes", String.class));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"none", "inner copy", "other connection"})
     void outerTransactionCommitsAVersionedEntityThatOnlyItsInnerMergeHasChanged(String otherWriter) throws Throwable {
         runJpaRequest(request -> {

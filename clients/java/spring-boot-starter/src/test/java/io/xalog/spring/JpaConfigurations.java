@@ -3,6 +3,7 @@ package io.xalog.spring;
 import jakarta.persistence.AttributeConverter;
 import jakarta.persistence.CascadeType;
 import jakarta.persistence.CollectionTable;
+import jakarta.persistence.Column;
 import jakarta.persistence.Convert;
 import jakarta.persistence.ElementCollection;
 import jakarta.persistence.Embeddable;
@@ -11,16 +12,22 @@ import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.FetchType;
 import jakarta.persistence.Id;
+import jakarta.persistence.Inheritance;
+import jakarta.persistence.InheritanceType;
 import jakarta.persistence.ManyToOne;
 import jakarta.persistence.OneToMany;
 import jakarta.persistence.OneToOne;
 import jakarta.persistence.PreUpdate;
+import jakarta.persistence.SecondaryTable;
 import jakarta.persistence.Table;
 import jakarta.persistence.Version;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import javax.sql.DataSource;
 import org.hibernate.annotations.DynamicUpdate;
+import org.hibernate.annotations.SQLDelete;
+import org.hibernate.annotations.UpdateTimestamp;
 import org.springframework.context.annotation.Bean;
 import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
@@ -152,13 +159,76 @@ final class JpaConfigurations {
         }
     }
 
+    @Embeddable
+    static class Audit {
+        long modification;
+    }
+
+    /** Has both kinds of modification time, and a soft deletion. */
+    @Entity(name = "Ticket")
+    @Table(name = "tickets")
+    @SQLDelete(sql = "UPDATE tickets SET deleted = true WHERE id = ?")
+    static class Ticket {
+        static final String SCHEMA_SQL = """
+                DROP TABLE IF EXISTS tickets;
+                CREATE TABLE tickets (id int, slots int, updated timestamptz, modification bigint, deleted boolean);
+                INSERT INTO tickets VALUES (1, 0, now(), NULL, false), (2, 0, now(), 0, false)""";
+
+        @Id
+        int id;
+        int slots;
+        @UpdateTimestamp
+        Instant updated;
+        @Embedded
+        Audit audit;
+
+        @PreUpdate
+        void recordModification() {
+            if (audit != null) {
+                audit.modification = System.nanoTime();
+            }
+        }
+    }
+
+    @Entity(name = "Payment")
+    @Table(name = "payments")
+    @Inheritance(strategy = InheritanceType.JOINED)
+    static class Payment {
+        static final String SCHEMA_SQL = """
+                DROP TABLE IF EXISTS payments, card_payments, receipts;
+                CREATE TABLE payments (id int, amount int, ports text[], voyage_id int);
+                CREATE TABLE card_payments (id int, fee int, tax int);
+                CREATE TABLE receipts (id int, copies int);
+                INSERT INTO payments VALUES (1, 0, '{Oslo}');
+                INSERT INTO card_payments VALUES (1, 0, 0);
+                INSERT INTO receipts VALUES (1, 0)""";
+
+        @Id
+        int id;
+        int amount;
+        List<String> ports;
+        @ManyToOne
+        Voyage voyage;
+    }
+
+    @Entity(name = "CardPayment")
+    @Table(name = "card_payments")
+    @SecondaryTable(name = "receipts")
+    static class CardPayment extends Payment {
+        int fee;
+        int tax;
+        @Column(table = "receipts")
+        int copies;
+    }
+
     static class SpringFactory {
         @Bean
         LocalContainerEntityManagerFactoryBean createFactoryBean(DataSource source) {
             LocalContainerEntityManagerFactoryBean bean = new LocalContainerEntityManagerFactoryBean();
             bean.setJtaDataSource(source);
             bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName(), Shipment.class.getName(),
-                    Voyage.class.getName(), Document.class.getName(), Invoice.class.getName()));
+                    Voyage.class.getName(), Document.class.getName(), Invoice.class.getName(), Ticket.class.getName(),
+                    Payment.class.getName(), CardPayment.class.getName()));
             bean.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
             bean.setJpaPropertyMap(Map.of("hibernate.transaction.jta.platform", "JBossTS"));
             return bean;

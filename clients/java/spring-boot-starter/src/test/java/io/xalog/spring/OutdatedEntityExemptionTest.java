@@ -1,0 +1,215 @@
+package io.xalog.spring;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.xalog.spring.JpaConfigurations.CardPayment;
+import io.xalog.spring.JpaConfigurations.Invoice;
+import io.xalog.spring.JpaConfigurations.Payment;
+import io.xalog.spring.JpaConfigurations.Ticket;
+import io.xalog.spring.JpaConfigurations.Voyage;
+import jakarta.persistence.EntityManager;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write of an earlier instance commits if it undoes no update, and each exemption ends where it could. */
+class OutdatedEntityExemptionTest extends EntityFixture {
+    @BeforeEach
+    void resetTables() {
+        plainTemplate.execute(Ticket.SCHEMA_SQL);
+        plainTemplate.execute(Payment.SCHEMA_SQL);
+    }
+
+    private static <T> T loadDetachedEntity(Request request, Class<T> type, int id) {
+        T entity = request.manager().find(type, id);
+        request.rollBackTransaction();
+        return entity;
+    }
+
+    /** Does what Spring Data's delete does. */
+    private static void deleteEntity(Request request, Object entity) {
+        request.getCurrentManager().remove(request.getCurrentManager().merge(entity));
+    }
+
+    private int queryNumber(String sql) {
+        return plainTemplate.queryForObject(sql, Integer.class);
+    }
+
+    /** Passes while the bug in journal/bugs/BUG_NAME.md refuses action, which should commit. */
+    private static void expectFalseRefusal(String bugName, String propertyName, Executable action) {
+        try {
+            assertRefused(propertyName, action);
+        } catch (AssertionError failure) {
+            throw new AssertionError("journal/bugs/" + bugName + ".md appears to be fixed", failure);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outdatedEntityMayBeDeleted(boolean isInOneTransaction) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = loadDetachedEntity(request, Voyage.class, 1);
+            if (!isInOneTransaction) {
+                commitWork(request, () -> request.findVoyage(1).slots++);
+            }
+            bookSlot(request, () -> {
+                request.findVoyage(1).slots += isInOneTransaction ? 1 : 0;
+                deleteEntity(request, voyage);
+            });
+        });
+        assertSlots(1, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"persist", "flush and persist", "flush and merge"})
+    void deletionDoesNotExemptARowThatIsInsertedAgain(String step) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = loadDetachedEntity(request, Voyage.class, 1);
+            bookSlot(request, () -> request.findVoyage(1).slots++);
+            assertRefused("Voyage.slots", () -> commitWork(request, () -> {
+                EntityManager manager = request.getCurrentManager();
+                Voyage copy = manager.merge(voyage);
+                manager.remove(copy);
+                if (step.startsWith("flush")) {
+                    manager.flush();
+                }
+                if (step.endsWith("merge")) {
+                    manager.merge(voyage);
+                } else {
+                    copy.bills = null;
+                    manager.persist(copy);
+                }
+            }));
+        });
+        assertSlots(1, 1, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void softDeletionKeepsABookingsUpdate(boolean flushesMerge) throws Throwable {
+        runJpaRequest(request -> {
+            Ticket ticket = loadDetachedEntity(request, Ticket.class, 1);
+            bookSlot(request, () -> request.manager().find(Ticket.class, 1).slots++);
+            if (flushesMerge) {
+                assertRefused("Ticket.slots", () -> commitWork(request, () -> {
+                    request.manager().merge(ticket);
+                    request.manager().flush();
+                    deleteEntity(request, ticket);
+                }));
+            } else {
+                commitWork(request, () -> deleteEntity(request, ticket));
+            }
+        });
+        assertEquals(1, queryNumber("SELECT slots FROM tickets WHERE id = 1 AND deleted = " + !flushesMerge));
+    }
+
+    @Test
+    void knownBugDeletionOfAnEntityWithAnOutdatedCollectionIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Invoice invoice = request.manager().find(Invoice.class, 1);
+            assertEquals(0, invoice.notes.size());
+            request.rollBackTransaction();
+            bookSlot(request, () -> request.manager().find(Invoice.class, 1).notes.add("booked"));
+            expectFalseRefusal("delete-of-outdated-entity-is-refused", "Invoice.notes",
+                    () -> commitWork(request, () -> deleteEntity(request, invoice)));
+        });
+    }
+
+    private static void saveTicketThreeTimes(Request request, int id) {
+        Ticket ticket = loadDetachedEntity(request, Ticket.class, id);
+        for (int index = 0; index < 3; index++) {
+            commitWork(request, () -> {
+                ticket.slots++;
+                request.manager().merge(ticket);
+            });
+        }
+    }
+
+    @Test
+    void entityWithAnUpdateTimestampMayBeMergedRepeatedly() throws Throwable {
+        runJpaRequest(request -> saveTicketThreeTimes(request, 1));
+        assertEquals(3, queryNumber("SELECT slots FROM tickets WHERE id = 1"));
+    }
+
+    @Test
+    void knownBugRepeatedMergeOfAnEntityWithAnEmbeddedTimestampIsRefused() throws Throwable {
+        runJpaRequest(request -> expectFalseRefusal("repeated-save-with-timestamp-is-refused", "Ticket.audit",
+                () -> saveTicketThreeTimes(request, 2)));
+    }
+
+    @Test
+    void mutableValueMayChangeBetweenMerges() throws Throwable {
+        runJpaRequest(request -> {
+            Payment payment = loadDetachedEntity(request, Payment.class, 1);
+            commitWork(request, () -> request.manager().merge(payment));
+            for (String port : List.of("Kiel", "Riga")) {
+                commitWork(request, () -> {
+                    payment.ports.add(port);
+                    request.manager().merge(payment);
+                });
+            }
+        });
+        assertEquals(3, queryNumber("SELECT cardinality(ports) FROM payments"));
+    }
+
+    @Test
+    void mergeOverAnotherCopysMutableValueIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Payment payment = loadDetachedEntity(request, Payment.class, 1);
+            bookSlot(request, () -> request.manager().find(Payment.class, 1).ports.add("Kiel"));
+            assertRefused("Payment.ports", () -> commitWork(request, () -> request.manager().merge(payment)));
+        });
+        assertEquals(2, queryNumber("SELECT cardinality(ports) FROM payments"));
+    }
+
+    @Test
+    void knownBugBookingThatChangesAMutableValueOfAMergesResultIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Payment payment = loadDetachedEntity(request, Payment.class, 1);
+            expectFalseRefusal("second-save-of-json-property-is-refused", "Payment.ports",
+                    () -> bookSlot(request, () -> request.manager().merge(payment).ports.add("Kiel")));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"root", "subclass", "secondary"})
+    void updateIsRefusedOnlyInATableWithAnOutdatedColumn(String table) throws Throwable {
+        boolean isRefused = table.equals("subclass");
+        runJpaRequest(request -> {
+            Executable outer = () -> commitWork(request, () -> {
+                CardPayment payment = request.manager().find(CardPayment.class, 1);
+                bookSlot(request, () -> {
+                    CardPayment copy = request.getCurrentManager().find(CardPayment.class, 1);
+                    copy.fee++;
+                    copy.amount += table.equals("root") ? 0 : 1;
+                    copy.copies += table.equals("secondary") ? 0 : 1;
+                });
+                switch (table) {
+                    case "root" -> payment.amount++;
+                    case "subclass" -> payment.tax++;
+                    default -> payment.copies++;
+                }
+            });
+            if (isRefused) {
+                assertRefused("CardPayment.fee", outer);
+            } else {
+                outer.execute();
+            }
+        });
+        assertEquals(1, queryNumber("SELECT count(*) FROM payments, card_payments, receipts"
+                + " WHERE amount = 1 AND fee = 1 AND copies = 1 AND tax = 0"));
+    }
+
+    @Test
+    void knownBugUpdateOfAnAssociationInAnotherTableIsRefused() throws Throwable {
+        runJpaRequest(request -> expectFalseRefusal("update-of-other-table-is-refused", "CardPayment.fee",
+                () -> commitWork(request, () -> {
+                    CardPayment payment = request.manager().find(CardPayment.class, 1);
+                    bookSlot(request, () -> request.getCurrentManager().find(CardPayment.class, 1).fee++);
+                    payment.voyage = request.findVoyage(1);
+                })));
+    }
+}

@@ -289,14 +289,33 @@ def test_wildcard_matches_a_host_name_with_an_underscore(
             read_from_node(*names, common_name="node_1.fleet.test")
 
 
-def test_expired_certificate_that_the_path_does_not_need_prevents_no_connection(
-    start_node, connect, authority, files, tmp_path
+@pytest.mark.parametrize(
+    "start_day",
+    [
+        -2,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=xalog.UnavailableError,
+                reason="journal/bugs/python-refuses-future-extra-certificate.md",
+            ),
+        ),
+    ],
+)
+def test_invalid_certificate_that_the_path_does_not_need_prevents_no_connection(
+    start_day, start_node, connect, authority, files, tmp_path
 ):
     node_files = write_tls_files(tmp_path / "node", authority)
     root, now = x509.load_pem_x509_certificate(authority.cert_pem.bytes()), datetime.now(timezone.utc)
     other_root = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "other root")])
     builder = x509.CertificateBuilder(
-        other_root, root.subject, root.public_key(), 1, now - timedelta(2), now - timedelta(1)
+        other_root,
+        root.subject,
+        root.public_key(),
+        1,
+        now + timedelta(start_day),
+        now + timedelta(start_day + 1),
     )
     builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=None), critical=True)
     cross_certificate = builder.sign(ec.generate_private_key(ec.SECP256R1()), hashes.SHA256())

@@ -222,7 +222,11 @@ impl Coordinator {
         directory: &Path,
         retired_stores: &[StoreKey],
     ) -> Result<Option<Vec<String>>, OpenError> {
-        let Some(mut state) = read_logged_state(directory).await? else { return Ok(None) };
+        // A log without an owner was created, but never opened.
+        let Some(mut state) = read_logged_state(directory).await?.filter(|state| state.owner.is_some())
+        else {
+            return Ok(None);
+        };
         state.stores.retain(|key, _| !retired_stores.contains(key));
         let mut endpoints = state.get_pins().list_unpinned_endpoints();
         endpoints.extend(state.stores.into_values().map(|store| store.endpoint));

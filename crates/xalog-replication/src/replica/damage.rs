@@ -247,16 +247,23 @@ impl Replica {
         LogScanner { files: &self.files, salt, is_damaged: matches!(*content, Content::Damaged(_)) }
     }
 
-    /// Fails with `DamagedFile` only if the segment was read, and with `Incomplete` only if there is no copy.
+    /// Fails with `DamagedFile` only if the segment was read or its listed file is gone, and with `Incomplete` only if there is no copy.
     pub(super) fn read_batch_for_repair(&self, location: Location) -> Result<Bytes> {
         // The leader cannot send the segment that repairs this copy until it has repaired its own. It checks
         // the batch against its history, as it does for any follower without a session.
         if let Some(error) = self.get_damage() {
             return Ok(self.create_scanner().read_batch_bytes(location)?.ok_or(error)?);
         }
-        match self.require_log()?.0.read_batches(location, Location { offset: u32::MAX, ..location }, 1) {
-            Err(LogError::Corrupted { .. }) => {
-                Err(ReplicationError::DamagedFile(location.segment.to_string()))
+        let directory = self.require_log()?.0;
+        let damage = ReplicationError::DamagedFile(location.segment.to_string());
+        match directory.read_batches(location, Location { offset: u32::MAX, ..location }, 1) {
+            Err(LogError::Corrupted { .. }) => Err(damage),
+            // A segment leaves the manifest before its file is removed.
+            Err(LogError::Io { cause, .. })
+                if cause.kind() == std::io::ErrorKind::NotFound
+                    && directory.get_manifest().segments.contains_key(&location.segment) =>
+            {
+                Err(damage)
             }
             result => Ok(result?.into()),
         }

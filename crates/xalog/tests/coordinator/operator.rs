@@ -224,3 +224,16 @@ fn resolve_names_the_remedy_for_a_copy_whose_synced_position_is_newer_than_its_s
     setup.resolve(0, &[]);
     setup.assert_presence("booking", true);
 }
+
+#[test]
+fn resolve_that_is_refused_for_its_arguments_leaves_the_log_lost() {
+    let setup = Setup::start();
+    let endpoint = setup.cluster.nodes[0].get_endpoint();
+    let repeated_endpoints = format!("{endpoint},{endpoint}");
+    let output =
+        setup.run_resolve(&["--coordinator-id", "0123456789abcdef", "--endpoints", &repeated_endpoints]);
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
+    let output = setup.run_resolve(&["--endpoints", &endpoint]);
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    setup.resolve(0, &["--coordinator-id", "0123456789abcdef", "--endpoints", &endpoint]);
+}

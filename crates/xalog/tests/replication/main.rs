@@ -5,6 +5,7 @@ mod bookings;
 mod change_feed;
 mod conversion;
 mod followers;
+mod lost_segment;
 mod membership;
 mod outdated_copies;
 mod reads;

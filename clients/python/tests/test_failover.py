@@ -8,6 +8,8 @@ import pytest
 from conftest import BINARY, ENVIRONMENT, FaultProxy, run_xalog, wait_until
 
 import xalog
+from xalog._errors import create_unavailable
+from xalog._stream import Stream
 from xalog.v1 import xalog_pb2 as proto
 
 WORKER_COUNT = 4
@@ -245,3 +247,27 @@ def test_hint_of_an_earlier_search_does_not_end_the_search(node, connect, cleanu
     client._channel._connection.members.record_leader_hint(hint)
     with pytest.raises(xalog.UnavailableError, match="no member leads"):
         client.get_store_id()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=xalog.UnavailableError,
+    reason="journal/bugs/background-attempt-fails-python-caller.md",
+)
+def test_request_does_not_wait_for_a_silent_background_attempt(node, connect, monkeypatch):
+    monkeypatch.setattr("xalog._connection._RECONNECT_TIMEOUT", 600.0)
+    client = connect(node.endpoint, request_timeout=2, lock_timeout=0)
+    wait_until(client.get_store_id)
+    connection, run_request = client._channel._connection, Stream.run_request
+    is_waiting = threading.Event()
+
+    def ignore_first_handshake(stream, request, timeout):
+        if not is_waiting.is_set():
+            is_waiting.set()
+            stream.wait_until_closed(timeout)
+        return run_request(stream, request, timeout)
+
+    monkeypatch.setattr(Stream, "run_request", ignore_first_handshake)
+    connection.accepted.stream.close(create_unavailable("the connection was lost"))
+    assert is_waiting.wait(60)
+    assert client.get(b"key") is None

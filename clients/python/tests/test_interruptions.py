@@ -355,3 +355,35 @@ def test_exception_at_any_function_call_of_a_snapshot_creation_leaves_no_snapsho
             break
     assert call_index > 20
     wait_until(lambda: list(map(count_free_snapshots, clients)) == [64, 64])
+
+
+def test_exception_at_the_return_of_the_constructor_in_create_snapshot_leaves_no_snapshot(client, cleanup):
+    def raise_at_return(frame, event, argument):
+        if event == "return" and frame.f_code is xalog.FleetSnapshot.__init__.__code__:
+            raise InjectedError
+
+    cleanup.callback(sys.setprofile, None)
+    sys.setprofile(raise_at_return)
+    with pytest.raises(InjectedError):
+        client.create_snapshot()
+    assert count_free_snapshots(client) == 64
+
+
+IDLE_AFTER_FORKS = """
+import os, sys, time, xalog
+client = xalog.Client(sys.argv[1], request_timeout=60)
+client.get(b"a")
+connection, deadline = client._channel._connection, time.monotonic() + 60
+first_stream = connection.accepted
+while connection.accepted is first_stream:
+    assert time.monotonic() < deadline, "the idle parent has not reconnected"
+    if os.fork() == 0:
+        os._exit(0)
+    os.wait()
+    time.sleep(0.5)
+assert client.get(b"a") is None
+"""
+
+
+def test_idle_parent_reconnects_between_forks(node):
+    run_script(IDLE_AFTER_FORKS, node)

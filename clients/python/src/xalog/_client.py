@@ -108,8 +108,10 @@ class Client(Reader):
 
     def create_snapshot(self, *, timeout: float = DEFAULT_TIMEOUT) -> Snapshot:
         """Creates a snapshot of this store alone, which expires when it has not been read for timeout."""
-        fleet = FleetSnapshot([self], timeout=timeout)
+        # A signal handler may raise as the constructor returns, before its result is assigned.
+        fleet = FleetSnapshot.__new__(FleetSnapshot)
         try:
+            FleetSnapshot.__init__(fleet, [self], timeout=timeout)
             return fleet[self]
         except BaseException:
             fleet.close()

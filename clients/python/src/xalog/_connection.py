@@ -43,6 +43,8 @@ CLOSED_ERROR = proto.Error(code=proto.ERROR_CODE_UNAVAILABLE, message="the clien
 _workers: set[_Worker] = set()
 # Held while a worker registers, and during a fork.
 _fork_lock = threading.RLock()
+# The connections whose workers the current fork has cancelled.
+_forked_connections: set[Connection] = set()
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,8 @@ class Connection:
         self.attempt_count = 0
         self.attempt_error: proto.Error | None = None
         """Of the latest attempt that has ended."""
+        self.reconnect_time: float | None = None
+        """When the next attempt without a caller is due. A fork does not postpone it."""
 
     def close(self) -> None:
         self.is_closed = True
@@ -114,6 +118,9 @@ class _Worker:
         except Empty:
             return TIMEOUT_ERROR
 
+    def start_reconnecting(self, lost: _AcceptedStream) -> None:
+        _thread.start_new_thread(self._run_thread, (lost,))
+
     def cancel(self, error: proto.Error) -> None:
         self._is_cancelled = True
         self._cancellations.put(None)
@@ -123,13 +130,16 @@ class _Worker:
     def _should_continue(self) -> bool:
         return not (self._is_cancelled or self.connection.is_closed)
 
-    def _run_thread(self) -> None:
+    def _run_thread(self, lost: _AcceptedStream | None = None) -> None:
         self.running_lock.acquire()
         with _fork_lock:
             _workers.add(self)
         try:
-            with self.connection.attempt_lock:
-                accepted = self._connect()
+            if lost:
+                accepted = self._reconnect(lost)
+            else:
+                with self.connection.attempt_lock:
+                    accepted = self._connect()
             while accepted:
                 self._monitor_stream(accepted)
                 self._release_stream()
@@ -155,7 +165,7 @@ class _Worker:
                 accepted = connection.accepted = self._open_stream()
             except ConnectError as failure:
                 error = failure.error if self._should_continue() else None
-            connection.attempt_error = error
+            connection.attempt_error, connection.reconnect_time = error, None
             connection.attempt_count += 1
         self._results.put(error)
         return accepted
@@ -164,11 +174,14 @@ class _Worker:
         """Only a stream tells an idle client of new members. A failure here fails no caller."""
         connection, interval, self._timeout = self.connection, _MIN_RECONNECT_INTERVAL, _RECONNECT_TIMEOUT
         while self._should_continue() and connection.accepted is lost:
+            reconnect_time = connection.reconnect_time or time.monotonic() + interval
+            connection.reconnect_time = reconnect_time
             with suppress(Empty):
-                self._cancellations.get(timeout=interval)
+                self._cancellations.get(timeout=max(reconnect_time - time.monotonic(), 0))
             interval = min(2 * interval, _MAX_RECONNECT_INTERVAL)
             with connection.attempt_lock, suppress(ConnectError):
                 if self._should_continue() and connection.accepted is lost:
+                    connection.reconnect_time = None
                     accepted = connection.accepted = self._open_stream()
                     connection.attempt_error = None
                     return accepted
@@ -288,9 +301,24 @@ def _prepare_fork() -> None:
         worker.cancel(create_unavailable("the process forked"))
     for worker in workers:
         worker.running_lock.acquire()
+        _forked_connections.add(worker.connection)
+
+
+def _resume_parent() -> None:
+    try:
+        while _forked_connections:
+            connection = _forked_connections.pop()
+            if connection.accepted and not connection.is_closed:
+                _Worker(connection, _RECONNECT_TIMEOUT).start_reconnecting(connection.accepted)
+    finally:
+        _fork_lock.release()
+
+
+def _resume_child() -> None:
+    """Most children never use an inherited client, so it connects only at its next request."""
+    _forked_connections.clear()
+    _fork_lock.release()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(
-        before=_prepare_fork, after_in_parent=_fork_lock.release, after_in_child=_fork_lock.release
-    )
+    os.register_at_fork(before=_prepare_fork, after_in_parent=_resume_parent, after_in_child=_resume_child)

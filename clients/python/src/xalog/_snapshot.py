@@ -27,6 +27,9 @@ class FleetSnapshot:
     `snapshot[client]` reads one store. It expires when none of its stores has been read for timeout seconds.
     """
 
+    # None until `close` can run.
+    _process_id: int | None = None
+
     def __init__(self, clients: Sequence[Client], *, timeout: float = DEFAULT_TIMEOUT) -> None:
         if not clients:
             raise ValueError("clients is empty")
@@ -35,11 +38,11 @@ class FleetSnapshot:
             # A read renews the other stores only once the renewal interval has passed.
             timeout_ms = min(timeout_ms + timeout_ms // 4, 2**32 - 1)
         channels = [client._channel for client in clients]
-        self._process_id = os.getpid()
         self._renewal_interval = timeout / 4
         self.has_undecided_write = False
         """Whether a read has omitted the write of a branch in doubt that may be acknowledged already."""
         self._leases = _Leases()
+        self._process_id = os.getpid()
 
         def run_attempt() -> dict[Channel, str]:
             self._leases = _Leases()

@@ -71,6 +71,16 @@ fn a_missing_quote_after_a_value_of_several_lines_joins_no_rows() {
 }
 
 #[test]
+fn a_missing_quote_in_the_header_drops_no_rows() {
+    let (node, flags) = (TestNode::start(), ["--key-column=key", "--value-column=value"]);
+    import_file(&node, "key,value,\"note\na,x,valve\nb,y,pipe 12\"\nc,z,pump\n", &flags)
+        .assert_failure(2, "the header in row 1: field 3 ends with the line");
+    assert!(scan_rows(&node).is_empty());
+    import_file(&node, "key,value,\"note\n(short, optional)\"\na,x,valve\n", &flags).assert_success();
+    assert_eq!(scan_rows(&node), [r#"{"key":"a","value":"x"}"#]);
+}
+
+#[test]
 fn null_of_a_bytea_column_is_refused() {
     let node = TestNode::start();
     for (header, flags) in [("key,value", &["--value-type=hex"][..]), ("key,value_hex", &[])] {

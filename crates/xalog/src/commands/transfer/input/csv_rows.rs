@@ -158,7 +158,10 @@ impl Header {
     }
 
     /// A quote that is never closed joins rows if a later field ends with one, and the result is valid CSV.
-    fn check_no_joined_rows(&self, record: &ByteRecord) -> Result<(), String> {
+    fn check_no_joined_rows(&self, record: &ByteRecord, arguments: &InputArguments) -> Result<(), String> {
+        if matches!(arguments.format, Some(Format::MultilineCsv)) {
+            return Ok(());
+        }
         let count_fields = |line: &[u8]| line.split(|byte| *byte == self.delimiter).count();
         for (index, field) in record.iter().enumerate() {
             let mut lines = field.rsplit(is_line_end);
@@ -205,9 +208,7 @@ impl Header {
 
     fn parse_row(&self, record: &Record, arguments: &InputArguments) -> RowResult {
         self.check_shape(&record.fields, arguments)?;
-        if !matches!(arguments.format, Some(Format::MultilineCsv)) {
-            self.check_no_joined_rows(&record.fields)?;
-        }
+        self.check_no_joined_rows(&record.fields, arguments)?;
         let (key, value) = (
             self.decode_field(record, self.key, arguments)?,
             self.decode_field(record, self.value, arguments)?,
@@ -263,6 +264,11 @@ pub fn read_rows(
     let is_hex = header.value.is_hex || matches!(arguments.value_type, Some(ValueType::Hex));
     while let Some(quoting) = reader.read_record(&mut record)? {
         row_number += 1;
+        if quoting.is_ok() && row_number == header.row_number {
+            header
+                .check_no_joined_rows(&record.fields, arguments)
+                .map_err(|reason| create_syntax_error(format!("the header in row {row_number}: {reason}")))?;
+        }
         if quoting.is_ok() && (row_number <= header.row_number || is_blank_row(&record)) {
             continue;
         }

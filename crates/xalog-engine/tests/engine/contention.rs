@@ -280,3 +280,15 @@ async fn refusal_of_a_hot_keys_reader_is_congestion_only_while_readers_keep_writ
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_reader_of_another_key_makes_no_refusal_of_a_hot_keys_reader_congestion() {
+    let node = TestNode::create(get_small_options());
+    node.start_waiting("stalled", vec![get("customer"), put("row", "")], Prepare, 0).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    node.start_waiting("holder", vec![put("hot", "")], Prepare, 0).await.unwrap();
+    node.start_waiting("first", vec![get("hot")], Prepare, 0).await.unwrap_err();
+    node.start_waiting("writer", vec![put("customer", "")], Prepare, 0).await.unwrap_err();
+    let error = node.start_waiting("second", vec![get("hot")], Prepare, 0).await.unwrap_err();
+    assert_eq!((error.code(), error.is_congested), (LockConflict, false));
+}

@@ -133,13 +133,33 @@ impl<'a> LogSort<'a> {
         run_jobs(threads, &mut collectors, |(), collector| {
             collector.finish_segment().and_then(|()| Ok(collector.unpaired.spill_entries()?))
         })?;
+        let heads = HeadSequences::from_table(&self.segments.lock());
         self.unpaired.finish(&mut collectors, check_cancelled, |collector, key, entry| {
-            collector.pair_record(directory, key, entry).map(|()| false)
+            collector.pair_record(directory, &heads, key, entry).map(|()| false)
         })?;
         let in_doubt = run_jobs(threads, collectors, |(), mut collector| {
             collector.entries.spill_entries().map(|()| collector.in_doubt)
         })?;
         Ok(in_doubt.into_iter().flatten().collect())
+    }
+}
+
+/// Each listed head segment with its first sequence number, by its last one.
+struct HeadSequences(BTreeMap<u64, (u64, SegmentId)>);
+
+impl HeadSequences {
+    fn from_table(table: &SegmentTable) -> Self {
+        let heads = table.segments.iter().filter(|(segment, _)| segment.is_head());
+        let entries = heads.filter_map(|(head, usage)| {
+            usage.summary.prepare_sequences.map(|(first, last)| (last, (first, *head)))
+        });
+        Self(entries.collect())
+    }
+
+    /// `None` if the segment of the record `sequence` is removed. The manifest then has its references already.
+    fn find_head(&self, sequence: u64) -> Option<SegmentId> {
+        let (_, (first, head)) = self.0.range(sequence..).next()?;
+        (*first <= sequence).then_some(*head)
     }
 }
 
@@ -268,7 +288,13 @@ impl RecordCollector<'_> {
     }
 
     /// Takes the entries of `LogSort::unpaired` in key order.
-    fn pair_record(&mut self, directory: &LogDirectory, key: &[u8], entry: &Entry) -> Result<(), StoreError> {
+    fn pair_record(
+        &mut self,
+        directory: &LogDirectory,
+        heads: &HeadSequences,
+        key: &[u8],
+        entry: &Entry,
+    ) -> Result<(), StoreError> {
         let Value::Location { segment, offset, length } = entry.value else {
             self.last_decision = Some((Key::from(key), *entry));
             return Ok(());
@@ -283,8 +309,16 @@ impl RecordCollector<'_> {
             {
                 let branch = read_branch()?;
                 self.add_writes(&branch.vote.keys, branch.get_payload_location(), version)?;
+                heads.find_head(version).inspect(|head| branch.record_reference(directory, *head, true));
             }
-            Some(_) => {}
+            Some((_, Entry { version, .. })) => {
+                // The index does not need this vote, so a failed read is no error.
+                if let Some(head) = heads.find_head(version)
+                    && let Ok(branch) = read_branch()
+                {
+                    branch.record_reference(directory, head, false);
+                }
+            }
         }
         Ok(())
     }

@@ -66,9 +66,9 @@ impl TailReplay {
 
 impl RecoveredState {
     fn apply_record(&mut self, directory: &LogDirectory, record: &Record<'_>) -> Result<(), StoreError> {
-        let branch = replay_record(&self.state, &mut self.counters, &mut self.last_vote_sequence, record)?;
+        let branch =
+            replay_record(directory, &self.state, &mut self.counters, &mut self.last_vote_sequence, record)?;
         let Some(branch) = branch else { return Ok(()) };
-        directory.record_reference(record.location.segment, branch.location.segment);
         if self.checkpoint_position.is_some_and(|position| branch.sequence <= position.sequence) {
             self.decided_votes.push(branch.vote);
         }
@@ -117,6 +117,7 @@ fn retire_unfinished_outputs(segments: &mut SegmentTable, manifest: &Manifest) {
 
 /// Returns the prepared branch that `record` decides.
 fn replay_record(
+    directory: &LogDirectory,
     state: &State,
     counters: &mut HeldCounters,
     last_vote_sequence: &mut Option<u64>,
@@ -148,7 +149,10 @@ fn replay_record(
                 );
                 return Err(StoreError::IndexDamaged(reason));
             }
-            branch.iter().for_each(|branch| counters.remove_holder(&branch.vote));
+            if let Some(branch) = &branch {
+                counters.remove_holder(&branch.vote);
+                branch.record_reference(directory, record.location.segment, decision.outcome.is_committed());
+            }
             return Ok(branch);
         }
         LogRecord::Release(range) => state.apply_release(range),

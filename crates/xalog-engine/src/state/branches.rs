@@ -18,8 +18,8 @@ use smallvec::SmallVec;
 use tokio::{sync::SetOnce, time::Instant};
 use xalog_access::{Permissions, Subject};
 use xalog_index::Key;
-use xalog_log::Location;
-use xalog_proto::{BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch};
+use xalog_log::{Location, LogDirectory, SegmentId};
+use xalog_proto::{BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch, list_marked_voters};
 
 use super::commit_owners::CommitOwners;
 use crate::{
@@ -107,6 +107,16 @@ impl PreparedBranch {
 
     pub fn get_payload_location(&self) -> Location {
         self.location.advance_by(self.payload_offset)
+    }
+
+    /// Keeps the vote in the history for as long as its decision in the segment `head`, if a change feed may read it.
+    /// A snapshot's position lists a marked vote whatever its outcome.
+    pub(crate) fn record_reference(&self, directory: &LogDirectory, head: SegmentId, is_committed: bool) {
+        if is_committed
+            || !list_marked_voters(self.vote.id.get_format_id(), &self.vote.coordinator_context).is_empty()
+        {
+            directory.record_reference(head, self.location.segment);
+        }
     }
 }
 

@@ -133,7 +133,7 @@ impl RecordWriter<'_> {
                 self.space.record_rollback();
             }
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
-                self.log.record_reference(location.segment, branch.location.segment);
+                branch.record_reference(self.log, location.segment, decision.outcome.is_committed());
                 self.xid_claims.record_decision(&decision.id);
                 if decision.outcome.is_committed() {
                     branch

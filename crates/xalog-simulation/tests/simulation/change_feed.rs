@@ -560,6 +560,76 @@ async fn the_old_segment_of_a_vote_stays_for_as_long_as_its_commit() {
     }
 }
 
+async fn write_old_row(store: &Store, index: usize) {
+    let key = format!("old-{index}");
+    store.execute(&key, vec![put(key.as_str(), vec![1; 8_000])], Completion::Commit).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_keeps_the_old_segment_of_a_vote_for_as_long_as_its_commit() {
+    let mut store = Store::create(HistoryRetention { max_bytes: 16 * SEGMENT_SIZE, ..UNLIMITED }, 0);
+    store.execute("stalled", vec![put("old-0", "value")], Completion::Prepare).await;
+    for index in 1..180 {
+        write_old_row(&store, index).await;
+    }
+    let copy = store.load_snapshot().await;
+    store.commit("stalled").await;
+    store.disk.lose_power();
+    for path in store.disk.list_files(Path::new(DATA_DIRECTORY).join("index")) {
+        store.disk.get_file_system().remove_file(&path).unwrap();
+    }
+    store.engine = Store::open_engine(&store.disk, store.retention, 0);
+    assert!(store.engine.get_status().recovery.was_rebuilt);
+    delete_old_rows(&store).await;
+    store.write_and_clean().await;
+    assert!(!store.engine.get_log().list_segments().contains(&SegmentId::from_head_number(0)));
+    assert_eq!(store.check_feed(copy).await.len(), 26);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_segments_with_rolled_back_votes_evict_no_later_history() {
+    for loses_power in [false, true] {
+        let mut store = Store::create(HistoryRetention { max_bytes: 16 * SEGMENT_SIZE, ..UNLIMITED }, 0);
+        let names = Vec::from_iter((0..180).map(|index| format!("stalled-{index}")));
+        for (index, name) in names.iter().enumerate() {
+            store.execute(name, vec![put(name.as_str(), "")], Completion::Prepare).await;
+            write_old_row(&store, index).await;
+        }
+        let copy = store.load_snapshot().await;
+        store.write_and_clean().await;
+        store.write_and_clean().await;
+        for name in &names {
+            store.roll_back(build_xid(name)).await;
+        }
+        if loses_power {
+            store.lose_power();
+        }
+        delete_old_rows(&store).await;
+        store.engine.clean_log().await.unwrap();
+        assert_eq!(store.check_feed(copy).await.len(), 49);
+    }
+}
+
+/// The snapshot's position lists the vote, so the feed reads it whatever its outcome.
+#[tokio::test(start_paused = true)]
+async fn the_old_segment_of_a_marked_vote_stays_for_as_long_as_its_rollback() {
+    let mut store = Store::create(HistoryRetention { max_bytes: 16 * SEGMENT_SIZE, ..UNLIMITED }, 0);
+    let xid = store.prepare_marked_branch("stalled", vec![put("old-0", "value")]).await;
+    for index in 1..180 {
+        write_old_row(&store, index).await;
+    }
+    let request = Request::CreateSnapshot(Default::default());
+    let response = store.engine.handle_durably(request, &Arc::default()).await;
+    let Ok(Response::CreateSnapshot(snapshot)) = response else { panic!("{response:?}") };
+    let release = xalog_proto::ReleaseSnapshotRequest { snapshot_id: snapshot.snapshot_id };
+    store.run_request(Request::ReleaseSnapshot(release)).await;
+    store.roll_back(xid).await;
+    delete_old_rows(&store).await;
+    store.write_and_clean().await;
+    assert!(!store.engine.get_log().list_segments().contains(&SegmentId::from_head_number(0)));
+    assert_eq!(store.read_pages(snapshot.position.parse().unwrap()).await.unwrap().concat().len(), 25);
+}
+
 #[tokio::test(start_paused = true)]
 async fn cleaning_old_segments_keeps_the_history_of_later_ones() {
     let mut store = create_store_beyond_its_history().await;

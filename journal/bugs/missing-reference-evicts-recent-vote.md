@@ -8,7 +8,7 @@ Scripts: history/missing-reference-evicts-recent-vote
 - **Symptom:** A position with 8 MiB of lag expired under a history of 32 MiB, at the commit of a stalled branch.
 - **Cause:** A head segment without a reference ranked by its own number. 0.3.0 records no references, and a rebuild did not recover those that a crash had lost.
 - **Fixed for a rebuild and for a single node:** A rebuild records a reference as it pairs a vote with its decision. Segments from before `finalize-upgrade` all rank as the first one after it, so they expire in the order of their removal, as in 0.3.0. The manifest has that number as `references-from`.
-- **What remains:** The script's group still failed on two of three members in one of two runs, as it did in one run of a build without any references. The third member served the position. The likely cause, which is not confirmed: a follower that lags behind the cleaner removes many segments at once in the order of their numbers, so the vote's is the first to expire.
+- **What remains:** The script's group still failed on two of three members in four of ten runs, as it did in one run of a build without any references. The third member served the position. The likely cause, which is not confirmed: a follower that lags behind the cleaner removes many segments at once in the order of their numbers, so the vote's is the first to expire.
 - **Left to try:** Finding the references of format 4 by a scan of the head segments.
 - **Option that lost:** The number at the first start of the new binary. The store may go back to 0.3.0 afterwards, or have a leader that runs it.
 - **Cost:** A rebuild reads each rolled-back vote again whose decision is in another head segment. [Those earlier segments keep the bug of 0.3.0](old-segments-displace-history-before-upgrade.md).

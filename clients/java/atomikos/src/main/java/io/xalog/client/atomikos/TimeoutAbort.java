@@ -6,7 +6,14 @@ import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.SupportedResources;
+import java.lang.System.Logger.Level;
+import java.sql.SQLException;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.transaction.xa.XAResource;
 
@@ -15,7 +22,10 @@ import javax.transaction.xa.XAResource;
  * thread, which may be stuck.
  */
 final class TimeoutAbort implements FSMEnterListener {
+    private static final System.Logger LOGGER = System.getLogger(TimeoutAbort.class.getName());
+
     private final BranchResources resources;
+    private final Map<XAResource, CompletableFuture<Void>> aborts = new IdentityHashMap<>();
     private final AtomicBoolean hasStarted = new AtomicBoolean();
     /** From then on, a pool may lend the connections to another transaction. */
     private boolean isCompleting;
@@ -37,6 +47,8 @@ final class TimeoutAbort implements FSMEnterListener {
         if (event.getState() != TxState.ACTIVE) {
             synchronized (this) {
                 isCompleting = true;
+                aborts.forEach(TimeoutAbort::waitForAbort);
+                aborts.clear();
             }
         }
     }
@@ -50,16 +62,34 @@ final class TimeoutAbort implements FSMEnterListener {
             resources.recordResources();
             List<XAResource> branchResources = List.copyOf(resources.firstResources().values());
             if (SupportedResources.hasXalogResource(branchResources)) {
-                Thread thread = new Thread(() -> branchResources.forEach(this::abortBranch), "xalog-timeout-abort");
-                thread.setDaemon(true);
-                thread.start();
+                branchResources.stream().filter(PostgresBranches::isPostgresBranch).forEach(this::startAbort);
             }
         }
     }
 
-    private synchronized void abortBranch(XAResource resource) {
-        if (!isCompleting) {
-            PostgresBranches.abortBranch(resource);
+    /** Each resource has its own thread, so that a silent server does not delay the others. */
+    private synchronized void startAbort(XAResource resource) {
+        if (isCompleting || aborts.containsKey(resource)) {
+            return;
+        }
+        aborts.put(resource, CompletableFuture.runAsync(() -> PostgresBranches.abortBranch(resource), task -> {
+            Thread thread = new Thread(task, "xalog-timeout-abort");
+            thread.setDaemon(true);
+            thread.start();
+        }));
+    }
+
+    /** An unfinished abort must not reach the connection's next transaction, so its connection is closed. */
+    private static void waitForAbort(XAResource resource, CompletableFuture<Void> abort) {
+        try {
+            abort.orTimeout(PostgresBranches.XA_CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
+        } catch (CompletionException failure) {
+            try {
+                PostgresBranches.abortConnection(resource);
+            } catch (SQLException | IllegalStateException closeFailure) {
+                failure.addSuppressed(closeFailure);
+            }
+            LOGGER.log(Level.WARNING, "cannot abort the PostgreSQL branch of a timed-out transaction", failure);
         }
     }
 }

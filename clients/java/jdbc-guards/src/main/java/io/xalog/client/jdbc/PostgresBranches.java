@@ -84,10 +84,10 @@ public final class PostgresBranches {
     /**
      * Releases the locks of an unprepared PostgreSQL branch, and makes its later statements fail. Unlike
      * {@link #abortConnection} it suits a pool that does not validate its connections. The branch still needs its
-     * rollback. The chained transaction keeps a concurrent statement from committing alone.
+     * rollback. The chained transaction keeps a concurrent statement from committing alone. It sets no network
+     * timeout, which would close the connection of a server that may resume before that rollback.
      */
     public static void abortBranch(XAResource resource) {
-        boolean hasTimeout = setXaCallTimeout(resource);
         for (Connection connection : listConnections(resource).toList()) {
             callMethod(callMethod(connection, "getQueryExecutor"), "sendQueryCancel");
             try (Statement statement = connection.createStatement()) {
@@ -95,9 +95,6 @@ public final class PostgresBranches {
             } catch (SQLException expected) {
                 // Any error aborts the server's transaction.
             }
-        }
-        if (hasTimeout) {
-            clearXaCallTimeout(resource);
         }
     }
 

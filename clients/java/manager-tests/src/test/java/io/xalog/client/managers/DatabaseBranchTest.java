@@ -47,6 +47,38 @@ class DatabaseBranchTest extends DatabaseFixture {
     }
 
     @Test
+    void atomikosTimeoutKeepsTheConnectionOfAPausedServerOpen() throws Exception {
+        assertEquals("ok", runSteps(Manager.ATOMIKOS, "set-short-timeout begin write-node borrow-from-atomikos insert"
+                + " pause-backend-during-abort rollback"
+                + " set-long-timeout begin write-node borrow-again-from-atomikos insert commit", ""));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void atomikosCommitAfterTheTimeoutReportsTheTimeout() throws Exception {
+        assertContains("has timed out", runSteps(Manager.ATOMIKOS,
+                "set-short-timeout begin write-node borrow-from-atomikos insert wait-for-unlock commit", ""));
+    }
+
+    /** The rollback must end while the server is paused. */
+    @Test
+    void knownBugAtomikosLendsTheConnectionThatARollbackHasClosed() throws Exception {
+        String result = runSteps(Manager.ATOMIKOS, "set-short-timeout begin write-node borrow-from-atomikos insert"
+                + " pause-backend-during-rollback"
+                + " set-long-timeout begin write-node borrow-again-from-atomikos insert commit", "");
+        expectFailure("atomikos-database-failures", () -> assertEquals("ok", result));
+        assertContains("ResourceException", result);
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void knownBugBorrowWithASilentLoginOutlastsTheTimeout() throws Exception {
+        String hasEnded = runSteps("report-borrow-with-silent-login");
+        expectFailure("borrow-waits-for-silent-login", () -> assertEquals("true", hasEnded));
+        assertEquals("false", hasEnded);
+    }
+
+    @Test
     void atomikosCommitsNoStatementAfterTheTimeoutWithAutosave() throws Exception {
         assertContains("[" + ROLLBACK, runSteps(Manager.ATOMIKOS, "set-short-timeout begin write-node"
                 + " borrow-from-atomikos insert wait-for-unlock catch-insert-error commit", "&autosave=always"));

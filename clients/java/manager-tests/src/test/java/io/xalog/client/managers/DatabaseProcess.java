@@ -46,6 +46,8 @@ import jakarta.transaction.TransactionManager;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -56,6 +58,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.sql.ConnectionEventListener;
 import javax.sql.XAConnection;
@@ -211,6 +214,16 @@ final class DatabaseProcess {
                     transaction.enlistResource(new HookResource(null, this::terminateOtherConnections));
             case "commit-with-paused-backend" -> commitWithPausedBackend();
             case "borrow-with-paused-backend" -> borrowWithPausedBackend();
+            case "report-borrow-with-silent-login" -> System.out.println("result " + tryBorrowWithSilentLogin());
+            case "pause-backend-during-abort" -> pauseBackendUntil("assert-no-network-timeout");
+            case "pause-backend-during-rollback" -> pauseBackendUntil("rollback-with-any-error");
+            case "rollback-with-any-error" -> {
+                try {
+                    manager.rollback();
+                } catch (SystemException expected) {
+                    // The branch's connection is closed.
+                }
+            }
             case "commit-with-network-timeout" -> commitWithNetworkTimeout();
             case "assert-no-network-timeout" -> assertEquals(0, statement.getConnection().getNetworkTimeout());
             case "print-timeout-in-prepare" -> {
@@ -541,6 +554,36 @@ final class DatabaseProcess {
         try {
             waitUntil("the borrow ends", borrow::isDone);
             borrow.get();
+        } finally {
+            new ProcessBuilder("kill", "-CONT", backendPid).start().waitFor();
+        }
+    }
+
+    /** Returns whether a borrow whose login gets no response ends within three times its transaction's timeout. */
+    private boolean tryBorrowWithSilentLogin() throws Exception {
+        try (ServerSocket silentServer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            source.setUrl("jdbc:postgresql://127.0.0.1:" + silentServer.getLocalPort() + "/silent?sslmode=disable");
+            agroalPool = createAgroalPool(AgroalIntegration.createIntegration());
+            return CompletableFuture.supplyAsync(() -> {
+                assertDoesNotThrow(() -> manager.setTransactionTimeout(SHORT_TIMEOUT_SECONDS));
+                assertDoesNotThrow(manager::begin);
+                assertThrows(SQLException.class, agroalPool::getConnection);
+                return true;
+            }).completeOnTimeout(false, 3 * SHORT_TIMEOUT_SECONDS, TimeUnit.SECONDS).get();
+        }
+    }
+
+    /** Closes pooledConnection, stops its server process, and runs step once the timeout's abort waits for that. */
+    private void pauseBackendUntil(String step) throws Exception {
+        String backendPid = Integer.toString(statement.getConnection().unwrap(BaseConnection.class).getBackendPID());
+        runStep("bypass-pool");
+        pooledConnection.close();
+        new ProcessBuilder("kill", "-STOP", backendPid).start().waitFor();
+        try {
+            waitUntil("the abort waits for a response", () -> Thread.getAllStackTraces().values().stream()
+                    .map(frames -> Stream.of(frames).map(StackTraceElement::getMethodName).toList())
+                    .anyMatch(names -> names.containsAll(List.of("abortBranch", "processResults"))));
+            runStep(step);
         } finally {
             new ProcessBuilder("kill", "-CONT", backendPid).start().waitFor();
         }

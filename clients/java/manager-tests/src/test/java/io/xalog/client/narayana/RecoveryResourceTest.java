@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -33,5 +34,21 @@ class RecoveryResourceTest {
         assertTrue(loginCount.get() < scanCount, loginCount + " logins");
         serverResumption.complete(null);
         waitUntil("a scan reaches the server", () -> getScanError(resource).contains("the server has responded"));
+    }
+
+    @Test
+    void scansOfAnUnreachableHostDoNotEachWaitForTheDriversConnectTimeout() {
+        int connectTimeoutSeconds = 3;
+        AtomicInteger loginCount = new AtomicInteger();
+        XAResource resource = new RecoveryResource(() -> {
+            loginCount.incrementAndGet();
+            new CompletableFuture<Void>().completeOnTimeout(null, connectTimeoutSeconds, TimeUnit.SECONDS).join();
+            throw new SQLException("the connection attempt failed");
+        });
+        int scanCount = 4;
+        for (int index = 0; index < scanCount; index++) {
+            getScanError(resource);
+        }
+        assertTrue(loginCount.get() < scanCount, loginCount + " logins");
     }
 }

@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
@@ -28,7 +27,7 @@ final class RecoveryResource implements XAResource {
     private static final long PROBE_TIMEOUT_MILLIS = 2000;
 
     private final Connector connector;
-    /** From a login's timeout until any login ends. */
+    /** From a login's timeout or slow failure until any login succeeds or fails within PROBE_TIMEOUT_MILLIS. */
     private volatile boolean isSilent;
     private volatile long nextProbeNanos;
 
@@ -39,27 +38,33 @@ final class RecoveryResource implements XAResource {
     /**
      * A driver's login has no timeout by default, and a frozen server's kernel still accepts connections. Narayana's
      * only thread scans again for each record of this database, so a silent one gets only a short, occasional wait.
+     * A slow failure counts as silence, because the driver's connectTimeout ends a login to an unreachable host.
      */
     private XAConnection openConnection() throws SQLException {
         long startNanos = System.nanoTime();
         boolean isProbe = isSilent;
         if (isProbe && startNanos - nextProbeNanos < 0) {
-            throw new SQLException("cannot open a connection for recovery: an earlier login has not ended yet");
+            throw new SQLException("cannot open a connection for recovery: the last login got no response");
         }
         nextProbeNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(PostgresBranches.XA_CALL_TIMEOUT_MILLIS);
-        AtomicBoolean hasEnded = new AtomicBoolean();
+        AtomicBoolean hasResponded = new AtomicBoolean();
+        Runnable recordResponse = () -> {
+            hasResponded.set(true);
+            isSilent = false;
+        };
         CompletableFuture<XAConnection> result = new CompletableFuture<>();
         Thread thread = new Thread(() -> {
             try {
                 XAConnection connection = connector.openConnection();
+                recordResponse.run();
                 if (!result.complete(connection)) {
                     closeConnection(connection);
                 }
             } catch (SQLException | RuntimeException failure) {
+                if (System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(PROBE_TIMEOUT_MILLIS)) {
+                    recordResponse.run();
+                }
                 result.completeExceptionally(failure);
-            } finally {
-                hasEnded.set(true);
-                isSilent = false;
             }
         }, "xalog-recovery-login");
         thread.setDaemon(true);
@@ -69,7 +74,7 @@ final class RecoveryResource implements XAResource {
                     TimeUnit.MILLISECONDS).join();
         } catch (CompletionException failure) {
             // If the login ends just after this test, the next probe corrects the flag.
-            isSilent = failure.getCause() instanceof TimeoutException && !hasEnded.get();
+            isSilent = !hasResponded.get();
             throw new SQLException("cannot open a connection for recovery: " + failure.getCause(), failure.getCause());
         }
     }

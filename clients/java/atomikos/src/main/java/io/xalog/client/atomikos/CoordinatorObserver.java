@@ -85,10 +85,13 @@ final class CoordinatorObserver implements FSMEnterListener {
         }
         try {
             if (event.getState() == TxState.PREPARING) {
-                // First, because TimeoutAbort leaves a branch in the same state as an SQL error does.
-                checkNotTimedOut(coordinator);
+                if (TimeoutAbort.hasTimedOut(coordinator)) {
+                    // The abort has left the branch in a state that checkParticipant would report as an SQL error.
+                    checkNotTimedOut(coordinator);
+                }
                 List.copyOf(coordinator.getParticipants()).forEach(CoordinatorObserver::checkParticipant);
                 findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::checkTransaction);
+                checkNotTimedOut(coordinator);
                 log.syncTransaction(coordinator.getCoordinatorId());
             }
         } catch (IOException exception) {

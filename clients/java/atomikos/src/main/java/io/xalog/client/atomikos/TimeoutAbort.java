@@ -42,6 +42,10 @@ final class TimeoutAbort implements FSMEnterListener {
         }
     }
 
+    static boolean hasTimedOut(CoordinatorImp coordinator) {
+        return (Boolean) PrivateFields.getField(CoordinatorImp.class, "timedout", coordinator);
+    }
+
     @Override
     public void preEnter(FSMEnterEvent event) {
         if (event.getState() != TxState.ACTIVE) {
@@ -56,9 +60,7 @@ final class TimeoutAbort implements FSMEnterListener {
     /** It runs under the coordinator's lock, which must not wait for a statement of the application. */
     @Override
     public void entered(FSMEnterEvent event) {
-        if (event.getState() == TxState.ACTIVE
-                && (Boolean) PrivateFields.getField(CoordinatorImp.class, "timedout", resources.coordinator())
-                && !hasStarted.getAndSet(true)) {
+        if (event.getState() == TxState.ACTIVE && hasTimedOut(resources.coordinator()) && !hasStarted.getAndSet(true)) {
             resources.recordResources();
             List<XAResource> branchResources = List.copyOf(resources.firstResources().values());
             if (SupportedResources.hasXalogResource(branchResources)) {

@@ -16,7 +16,8 @@ One application ran on Spring Boot 3.5.16 with open-in-view and PostgreSQL: unde
 | Changes it after a rollback, without a JPA call | Drops | Drops | Refuses |
 | The same, or a suspended one, after another update of that property | Drops | Drops | Refuses |
 | Merges it after a rollback, with or without a later flush and clear | Saves | Saves | Saves |
-| Merges one suspended entity in each inner booking | Saves | Saves | Saves |
+| Merges one suspended entity in each inner booking, inside a read-only transaction | Saves | Saves | Saves |
+| Merges a changed entity of a suspended, writing transaction | Not run | Not run | Refuses |
 | Books other rows by ID or query after one has failed | Saves | Saves | Refuses |
 | Books after it has saved the inverse side of an association | Saves | Saves | Saves |
 | Retries manually with the same value; only the retry reaches a JPA call | Drops | Saves | Refuses |
@@ -48,8 +49,20 @@ A mark forbids an assignment too, which may be an increment. The exception is a 
 
 A booking's SQL statements raise no event. After one, the next write of an earlier instance [reads its row](bugs/save-undoes-query-booking.md), and marks what has changed.
 
+## Merges of suspended instances
+
+The third rule: **a merge and a suspended `EntityManager` never both write one change** (`SuspendedMerges`). A merge writes a copy, and the original keeps its old snapshot. Its next flush then [inserts a new element again](bugs/inner-merge-inserts-lazy-child-twice.md), [overwrites a later update](bugs/outer-flush-undoes-other-booking.md), or [skips a change back to the old value](bugs/outer-cancellation-is-not-flushed.md).
+
+| The changed instance that an inner transaction merges | Result |
+|---|---|
+| A suspended, writing transaction will flush it | The inner transaction rolls back before any vote |
+| The outer scope is read-only, completing or without a transaction | The inner one commits, and [each later flush of the instance](bugs/merged-versioned-entity-fails-outer-commit.md) rolls back until a refresh |
+
+The rule also applies without a write to a store, because the request's `EntityManager` now joins outer transactions that did not flush it in 0.3.0. It therefore refuses some correct programs, such as one that saves a failure status in an inner transaction and then rolls the outer one back. `CopiedInserts` remains for repeated merges of one instance, which need no outer flush.
+
 ## Options that lost
 
+- **Repairing the suspended instance after an inner merge,** one case at a time. Copying the version [hid a concurrent booking](bugs/copied-version-hides-concurrent-booking.md), and the search for new elements missed [queued](bugs/inner-merge-inserts-lazy-child-twice.md) and [replaced](bugs/inner-merge-repeats-replaced-element.md) ones. Updating its snapshot was not tried: that covers basic values, but no new or removed element.
 - **Joining the request's `EntityManager` only at the commit,** so that a rollback without a JPA call detaches nothing, was considered again as the common cause of these bugs. It removes no case. A rollback after a JPA call or a change must still detach, and an inner transaction must still suspend, so each check stays, and a comparison at each rollback is added.
 - **Copying a commit's values into the outdated instance** would count an increment twice in a program that repeats it in its own instance.
 - **The values at the rollback as the baseline** miss the manual retry that plain JTA saves.

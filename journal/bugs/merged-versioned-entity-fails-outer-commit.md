@@ -1,14 +1,15 @@
-# An inner booking that merges an entity with a new element, or a versioned one beside SQL, fails the outer transaction
+# An inner merge inside a read-only transaction fails the request's next writing transaction
 
 Status: open
 Rank: 3
 Scripts: none
 
-- **Found by:** a model tester, on real processes.
-- **Symptom:** Under open-in-view, a `REQUIRES_NEW` booking changes and saves the controller's entity, and commits. The outer transaction then rolls back. A caller that repeats the request books again. A regression since 0.3.0.
-- **Cause:** The request's `EntityManager` joins the outer transaction, which flushes the original instance again, with its old `@Version` or its new elements.
-- **Fixed so far:** The inner commit gives a suspended instance the version of its merged copy, if the row has no other change. The merge has checked the old version, and a later update by anyone else still fails the flush. Cost: the outer flush writes the same values again, and increments the version.
-- **What remains:** [A new element](inner-merge-inserts-child-twice.md), and a versioned entity whose inner transaction has [run statements](save-undoes-query-booking.md) or changed the copy further.
-- **Options that lost, by reading:** A refresh after the inner commit fails for a cascaded new element, and detaching the instance drops the outer transaction's later changes to it.
-- **Workaround:** Load the entity inside the inner transaction.
-- **Test:** `EarlierEntityTest.outerTransactionCommitsAVersionedEntityThatOnlyItsInnerMergeHasChanged` replaces the expected failure of the fixed form. The rest has `knownBugInnerMergeOfANewElementFailsTheOuterTransaction`.
+- **Found by:** a model tester, on real processes, in the form with a writing outer transaction.
+- **Symptom:** Under open-in-view, a `REQUIRES_NEW` booking changed and saved the controller's entity, and committed. The outer transaction then rolled back, so a caller that repeated the request booked again. A regression since 0.3.0.
+- **Cause:** The request's `EntityManager` flushes the original instance again, with its old `@Version` or its new elements.
+- **Fixed so far:** Inside a writing transaction, [the inner merge is refused](../spring-entity-changes.md#merges-of-suspended-instances) before anything commits.
+- **What remains:** If the outer scope is read-only, completing or without a transaction, no flush need follow, so the booking commits. A later writing transaction of that request then rolls back, also for an entity without `@Version`, whose flush could [undo another booking](outer-flush-undoes-other-booking.md).
+- **What failed:** Giving the original the version of its copy [hid a concurrent booking](copied-version-hides-concurrent-booking.md).
+- **Options that lost, by reading:** A refresh after the inner commit fails for a cascaded new element, and detaching the instance drops later changes to it. Refusing these merges too would stop the requests that have no later transaction.
+- **Workaround:** Load the entity inside the inner transaction, or refresh it before the next one.
+- **Test:** `EarlierEntityTest.innerMergeOfAChangedVersionedEntityIsRefused` and `innerMergeOfANewElementIsRefused`. The rest has `SuspendedMergeTest.knownBugMergeInsideAReadOnlyTransactionFailsTheNextWritingOne`.

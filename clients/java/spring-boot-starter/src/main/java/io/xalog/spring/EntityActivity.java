@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,6 +42,7 @@ final class EntityActivity {
 
     private final Supplier<List<EntityState>> trackedStates;
     private final Function<Object, EntityState> newStateLookup;
+    private final BiConsumer<Object, EntityState> mergeListener;
     /** All are null before the first event. Events of other types are ignored, so that a batch job uses no memory. */
     private Map<Object, EntityState> statesByEntity;
     private Set<Object> entityTypes;
@@ -68,11 +70,14 @@ final class EntityActivity {
 
     /**
      * trackedStates has the entities that precede the transaction. newStateLookup returns the state of one that it
-     * has since loaded into a suspended EntityManager, or null.
+     * has since loaded into a suspended EntityManager, or null. mergeListener gets each unmanaged entity before
+     * its merge, with its tracked state or null.
      */
-    EntityActivity(Supplier<List<EntityState>> trackedStates, Function<Object, EntityState> newStateLookup) {
+    EntityActivity(Supplier<List<EntityState>> trackedStates, Function<Object, EntityState> newStateLookup,
+            BiConsumer<Object, EntityState> mergeListener) {
         this.trackedStates = trackedStates;
         this.newStateLookup = newStateLookup;
+        this.mergeListener = mergeListener;
     }
 
     /** The checks of several contexts may watch one transaction. */
@@ -158,6 +163,7 @@ final class EntityActivity {
     /** copyLookup returns the stored state of a row's managed instance, or null. */
     void recordMergeStart(Object entity, Function<Row, EntityState> copyLookup) {
         EntityState state = findState(entity);
+        mergeListener.accept(entity, state);
         if (state == null || state instanceof EntityState.Unknown) {
             return;
         }
@@ -303,13 +309,6 @@ final class EntityActivity {
     String findOverwrittenProperty(EntityState state) {
         return overwrittenProperties.getOrDefault(state.entity(), Set.of()).stream()
                 .filter(name -> !isDiscarded(state.entity(), name)).findFirst().orElse(null);
-    }
-
-    /** The result of the latest merge of state's entity, or null if the row may have other values than the entity. */
-    Object findEqualCopy(EntityState state) {
-        Merge merge = latestMerges.get(state.entity());
-        return merge == null || hasStatements || !listOutdatedProperties(state, merge.copyState).isEmpty() ? null
-                : merge.copyState.entity();
     }
 
     boolean hasMerged(EntityState state) {

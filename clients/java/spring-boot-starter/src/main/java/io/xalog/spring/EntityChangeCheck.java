@@ -126,7 +126,8 @@ final class EntityChangeCheck {
         /** The EntityManagers that precede the transaction, with the entities that its rollback would detach. */
         private final Map<EntityManagerHolder, Supplier<List<EntityState>>> initialStates = new HashMap<>();
         private final List<SuspendedManager> suspendedManagers = new ArrayList<>();
-        private final EntityActivity activity = new EntityActivity(this::listTrackedStates, this::findNewState);
+        private final EntityActivity activity =
+                new EntityActivity(this::listTrackedStates, this::findNewState, this::checkSuspendedMerge);
         /** They update the baselines of the changes that the transaction saves. */
         private final List<Runnable> commitActions = new ArrayList<>();
         private List<EntityManagerHolder> holdersAtSuspension = List.of();
@@ -181,6 +182,21 @@ final class EntityChangeCheck {
         private EntityState findNewState(Object entity) {
             return suspendedManagers.stream().map(manager -> manager.captureStoredState(entity))
                     .filter(Objects::nonNull).findFirst().orElse(null);
+        }
+
+        /** Only trackedState, which may be null, reveals a change inside an element of a collection of values. */
+        private void checkSuspendedMerge(Object entity, EntityState trackedState) {
+            for (SuspendedManager manager : suspendedManagers) {
+                EntityState storedState = manager.captureStoredState(entity);
+                String change = storedState == null ? null : Stream.of(storedState, trackedState)
+                        .filter(Objects::nonNull).map(EntityState::findChange).filter(Objects::nonNull)
+                        .findFirst().orElse(null);
+                if (change != null && manager.owner != null) {
+                    SuspendedMerges.refuseMerge(change);
+                } else if (change != null) {
+                    commitActions.add(() -> SuspendedMerges.markEntity(entity, change));
+                }
+            }
         }
 
         private List<EntityState> listTrackedStates() {
@@ -264,13 +280,6 @@ final class EntityChangeCheck {
                     // write to a store, an outer transaction may assign the property, as under Spring's own managers.
                     markOutdatedProperties(state, () -> manager.owner == null ? activity.getLatestState(state)
                             : manager.captureStoredState(state.entity()), hasWrites);
-                    // The merge has checked the old version, with which the next flush of the original would fail.
-                    Object copy = activity.findEqualCopy(state);
-                    PersistenceContext context =
-                            copy == null ? null : EntityState.findOpenContext(manager.holder.getEntityManager());
-                    if (context != null) {
-                        commitActions.add(() -> context.copyVersion(state.entity(), copy));
-                    }
                 }
                 if (manager.owner == null && activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(manager.listStates());

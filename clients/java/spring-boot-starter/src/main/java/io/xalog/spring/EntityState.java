@@ -63,10 +63,6 @@ interface EntityState {
             return List.of();
         }
 
-        /** Gives entity, if it is managed and versioned, the version of copy, which a commit has written. */
-        default void copyVersion(Object entity, Object copy) {
-        }
-
         /** Whether it is known to have no entity and no proxy. */
         default boolean isEmpty() {
             return false;

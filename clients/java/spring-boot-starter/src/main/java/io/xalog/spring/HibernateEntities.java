@@ -24,7 +24,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hibernate.HibernateException;
-import org.hibernate.LockMode;
 import org.hibernate.SessionEventListener;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
 import org.hibernate.collection.spi.PersistentCollection;
@@ -151,16 +150,6 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             return capture.get();
         } catch (RuntimeException | LinkageError failure) {
             return new EntityState.Unknown(persister.getEntityName() + ", which is unreadable (" + failure + ")");
-        }
-    }
-
-    @Override
-    public void copyVersion(Object entity, Object copy) {
-        EntityEntry entry = session.getPersistenceContextInternal().getEntry(entity);
-        if (entry != null && entry.getLoadedState() != null && entry.getPersister().isVersioned()) {
-            LockMode lockMode = entry.getLockMode();
-            entry.forceLocked(entity, entry.getPersister().getVersion(copy));
-            entry.setLockMode(lockMode);
         }
     }
 

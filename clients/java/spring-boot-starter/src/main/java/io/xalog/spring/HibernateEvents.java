@@ -152,6 +152,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
     @Override
     public void onFlushEntity(FlushEntityEvent event) {
         EntityPersister persister = event.getEntityEntry().getPersister();
+        SuspendedMerges.checkFlush(event.getEntity());
         CopiedInserts.checkFlush(event.getEntity());
         if (!ObjectUtils.isEmpty((Object) event.getDirtyProperties())) {
             checkRow(event.getSession(), persister.getEntityName(), event.getEntity());
@@ -165,6 +166,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
         Optional.ofNullable(findInstance(event.getObject())).ifPresent(entity -> {
             OutdatedEntities.clearMarks(entity);
             CopiedInserts.clearMark(entity);
+            SuspendedMerges.clearMark(entity);
         });
     }
 

@@ -20,7 +20,6 @@ import io.xalog.spring.JpaConfigurations.Voyage;
 import jakarta.transaction.RollbackException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.hibernate.Session;
@@ -30,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.jdbc.core.JdbcTemplate;
-import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.jta.JtaTransactionManager;
 
 /** An earlier entity undoes no booking or statement, and the checks permit retries and imports without one. */
@@ -103,6 +101,8 @@ class EarlierEntityTest extends EntityFixture {
         switch (api) {
             case "JPQL" -> request.getCurrentManager().createQuery(sql.replace("voyages", "Voyage")).executeUpdate();
             case "native" -> request.getCurrentManager().createNativeQuery(sql).executeUpdate();
+            case "RETURNING" ->
+                    request.getCurrentManager().createNativeQuery(sql + " RETURNING slots").getSingleResult();
             case "JdbcTemplate" -> new JdbcTemplate(request.context().getBean(DataSource.class)).update(sql);
             default -> request.getCurrentManager().unwrap(Session.class)
                     .doWork(connection -> connection.createStatement().execute(sql));
@@ -153,8 +153,7 @@ class EarlierEntityTest extends EntityFixture {
             List<Voyage> others = List.of(request.findVoyage(2), request.findVoyage(3));
             Shipment shipment = request.manager().find(Shipment.class, 1);
             others.forEach(voyage -> bookSlot(request, () -> {
-                voyage.slots++;
-                request.getCurrentManager().merge(voyage);
+                request.getCurrentManager().merge(voyage).slots++;
                 executeUpdate(request, "JPQL", "status = 'processing'");
             }));
             for (int index = 0; index < 2; index++) {
@@ -189,7 +188,7 @@ class EarlierEntityTest extends EntityFixture {
     }
 
     @Test
-    void elementThatAnInnerBookingHasMergedIsNotInsertedAgain() throws Throwable {
+    void innerMergeOfANewElementIsRefused() throws Throwable {
         runJpaRequest(request -> {
             Invoice invoice = request.manager().find(Invoice.class, 1);
             assertEquals(0, invoice.notes.size());
@@ -198,7 +197,8 @@ class EarlierEntityTest extends EntityFixture {
                 request.getCurrentManager().merge(invoice);
             }));
         });
-        assertEquals(List.of("booked"), plainTemplate.queryForList("SELECT notes FROM notes", String.class));
+        assertEquals(List.of(), plainTemplate.queryForList("SELECT notes FROM notes", String.class));
+        assertSlots(0, 0, 0, 0);
     }
 
     @ParameterizedTest
@@ -245,51 +245,30 @@ class EarlierEntityTest extends EntityFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"none", "inner copy", "other connection"})
-    void outerTransactionCommitsAVersionedEntityThatOnlyItsInnerMergeHasChanged(String otherWriter) throws Throwable {
+    @ValueSource(ints = {0, 1})
+    void innerMergeOfAChangedVersionedEntityIsRefused(int copyIncrement) throws Throwable {
         runJpaRequest(request -> {
             Shipment shipment = request.manager().find(Shipment.class, 1);
-            Executable outer = () -> commitWork(request, () -> {
-                bookSlot(request, () -> {
-                    shipment.weight++;
-                    request.getCurrentManager().merge(shipment).weight += otherWriter.equals("inner copy") ? 1 : 0;
-                });
-                if (otherWriter.equals("other connection")) {
-                    CompletableFuture.runAsync(() ->
-                            plainTemplate.update("UPDATE shipments SET weight = 2, version = version + 1")).join();
-                }
-            });
-            if (otherWriter.equals("none")) {
-                outer.execute();
-            } else {
-                assertThrows(UnexpectedRollbackException.class, outer);
-            }
+            assertRefused("merged a change to " + Shipment.class.getName(), createOuterTransaction(request, () -> {
+                shipment.weight++;
+                request.getCurrentManager().merge(shipment).weight += copyIncrement;
+            }));
         });
-        assertEquals(otherWriter.equals("none") ? 1 : 2,
-                plainTemplate.queryForObject("SELECT weight FROM shipments", Integer.class));
+        assertEquals(0, plainTemplate.queryForObject("SELECT weight FROM shipments", Integer.class));
+        assertSlots(0, 0, 0, 0);
     }
 
-    @Test
-    void knownBugInnerMergeOfANewElementFailsTheOuterTransaction() throws Throwable {
-        runJpaRequest(request -> {
-            Invoice invoice = request.manager().find(Invoice.class, 1);
-            assertEquals(0, invoice.notes.size());
-            assertThrows(UnexpectedRollbackException.class, createOuterTransaction(request, () -> {
-                invoice.notes.add("booked");
-                request.getCurrentManager().merge(invoice);
-            }), "journal/bugs/merged-versioned-entity-fails-outer-commit.md appears to be fixed");
-        });
-    }
-
-    @Test
-    void knownBugMergeUndoesAStatementOnARawConnection() throws Throwable {
+    @ParameterizedTest
+    @ValueSource(strings = {"Connection", "RETURNING"})
+    void knownBugMergeUndoesAnUndetectedStatement(String api) throws Throwable {
         runJpaRequest(request -> {
             Voyage voyage = request.findVoyage(1);
             request.rollBackTransaction();
-            bookSlot(request, () -> executeUpdate(request, "Connection", "slots = slots + 1"));
+            bookSlot(request, () -> executeUpdate(request, api, "slots = slots + 1"));
             assertDoesNotThrow(() -> confirmVoyage(request, voyage),
                     "journal/bugs/save-undoes-query-booking.md appears to be fixed");
         });
+        assertSlots(1, 0, 0, 0);
     }
 
     @ParameterizedTest

@@ -11,6 +11,8 @@ import jakarta.persistence.Embedded;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.FetchType;
+import jakarta.persistence.GeneratedValue;
+import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
 import jakarta.persistence.Inheritance;
 import jakarta.persistence.InheritanceType;
@@ -24,6 +26,7 @@ import jakarta.persistence.Version;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import javax.sql.DataSource;
 import org.hibernate.annotations.DynamicUpdate;
 import org.hibernate.annotations.SQLDelete;
@@ -221,6 +224,39 @@ final class JpaConfigurations {
         int copies;
     }
 
+    /** Has a lazy inverse collection that cascades, and a set of values. */
+    @Entity(name = "Route")
+    @Table(name = "routes")
+    static class Route {
+        static final String SCHEMA_SQL = """
+                DROP TABLE IF EXISTS routes, legs, tags;
+                CREATE TABLE routes (id int);
+                CREATE TABLE legs (id serial, route_id int, distance int);
+                CREATE TABLE tags (route_id int, tags text);
+                INSERT INTO routes VALUES (1);
+                INSERT INTO legs (route_id, distance) VALUES (1, 5);
+                INSERT INTO tags VALUES (1, 'open'), (1, 'direct')""";
+
+        @Id
+        int id;
+        @OneToMany(mappedBy = "route", cascade = CascadeType.ALL, orphanRemoval = true)
+        List<Leg> legs;
+        @ElementCollection
+        @CollectionTable(name = "tags")
+        Set<String> tags;
+    }
+
+    @Entity(name = "Leg")
+    @Table(name = "legs")
+    static class Leg {
+        @Id
+        @GeneratedValue(strategy = GenerationType.IDENTITY)
+        Integer id;
+        @ManyToOne
+        Route route;
+        int distance;
+    }
+
     static class SpringFactory {
         @Bean
         LocalContainerEntityManagerFactoryBean createFactoryBean(DataSource source) {
@@ -228,7 +264,7 @@ final class JpaConfigurations {
             bean.setJtaDataSource(source);
             bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName(), Shipment.class.getName(),
                     Voyage.class.getName(), Document.class.getName(), Invoice.class.getName(), Ticket.class.getName(),
-                    Payment.class.getName(), CardPayment.class.getName()));
+                    Payment.class.getName(), CardPayment.class.getName(), Route.class.getName(), Leg.class.getName()));
             bean.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
             bean.setJpaPropertyMap(Map.of("hibernate.transaction.jta.platform", "JBossTS"));
             return bean;

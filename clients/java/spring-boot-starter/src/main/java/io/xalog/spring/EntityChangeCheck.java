@@ -255,7 +255,8 @@ final class EntityChangeCheck {
             for (EntityManagerHolder holder : listKnownHolders()) {
                 DetachedEntities entities = DetachedEntities.getInstance(holder);
                 if (hasWrites) {
-                    checkStates(entities.listStates(), "a rollback earlier in this request has detached");
+                    checkStates(entities.listStates(), "a rollback earlier in this request has detached",
+                            "merge it there");
                 }
                 if (activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(entities.listStates());
@@ -272,7 +273,7 @@ final class EntityChangeCheck {
             }
             for (SuspendedManager manager : suspendedManagers) {
                 if (hasWrites) {
-                    checkStates(manager.listStates(), "belongs to a suspended EntityManager");
+                    checkStates(manager.listStates(), "belongs to a suspended EntityManager", "join the outer one");
                     manager.listStates().forEach(this::checkMerge);
                 }
                 for (EntityState state : activity.hasSavedChanges() ? manager.listStates() : List.<EntityState>of()) {
@@ -330,12 +331,12 @@ final class EntityChangeCheck {
                     + name + ", and has then undone that by merging an older instance of the row; change only one");
         }
 
-        private void checkStates(List<EntityState> states, String reason) {
+        private void checkStates(List<EntityState> states, String reason, String otherRemedy) {
             for (EntityState state : states) {
                 String change = activity.getMergedState(state).findDroppedChange(activity);
                 Assert.state(change == null, () -> "this transaction has written to xalog, and would commit without the"
                         + " change to " + change + ", in an entity that " + reason + "; load the entity inside the"
-                        + " transaction that changes it, or merge it there");
+                        + " transaction that changes it, or " + otherRemedy);
             }
         }
 

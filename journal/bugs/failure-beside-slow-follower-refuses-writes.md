@@ -30,7 +30,7 @@ Scripts: followup/failure-beside-slow-follower-refuses-writes
 
 **Not built:** installing the output in parts. Each part needs a manifest that the leader once had, and whose outputs it may have cleaned again since.
 
-**Test:** [`reproductions/followup/failure-beside-slow-follower-refuses-writes`](../../reproductions/followup/failure-beside-slow-follower-refuses-writes/run), and `rows_can_be_overwritten_after_a_follower_fails_beside_one_that_lacks_the_output_of_the_cleaner` in `crates/xalog-simulation/tests/simulation/followers/space.rs`. Both are expected to fail.
+**Test:** `rows_can_be_overwritten_after_a_follower_fails_beside_one_that_lacks_the_output_of_the_cleaner` in `crates/xalog-simulation/tests/simulation/followers/space.rs` is expected to fail.
 
 The promises:
 

@@ -18,7 +18,7 @@ from xalog.v1 import xalog_pb2 as pb
 
 XALOG_BIN = os.environ["XALOG_BIN"]
 _port_lock = threading.Lock()
-_first_port = int(os.environ.get("FIRST_PORT", "27700"))
+_first_port = int(os.environ.get("FIRST_PORT", "28900"))
 _port_offset = 0
 PORT_COUNT = 100
 processes = []
@@ -243,9 +243,13 @@ def create_put(key, value):
     return pb.Operation(delete=pb.Delete(key=key)) if value is None else pb.Operation(put=pb.Put(key=key, value=value))
 
 
+def get_archive_url(directory):
+    return os.environ.get("ARCHIVE_URL", f"{directory}/archive")
+
+
 def start_archiver(directory, endpoints, *arguments, archive=None, environment=None, name="archiver", binary=None):
-    archive = archive or f"{directory}/archive"
-    for path in (archive, f"{directory}/staging"):
+    archive = archive or get_archive_url(directory)
+    for path in [f"{directory}/staging"] + [archive] * ("://" not in archive):
         os.makedirs(path, exist_ok=True)
     return start_process(
         [
@@ -280,7 +284,7 @@ def create_plan(directory, until="latest", name="plan.json", archive=None):
     result = run_command(
         "plan-restore",
         "--archive",
-        archive or f"{directory}/archive",
+        archive or get_archive_url(directory),
         "--until",
         until,
         "--staging-directory",
@@ -296,7 +300,7 @@ def wait_until_restorable(directory, unix_time=None, timeout=40, archive=None):
     unix_time = unix_time or time.time()
 
     def has_later_time():
-        result = run_command("verify", "--archive", archive or f"{directory}/archive", "--json", check=False)
+        result = run_command("verify", "--archive", archive or get_archive_url(directory), "--json", check=False)
         times = json.loads(result.stdout or "{}").get("restorable_times")
         return times and parse_time(times[-1]["until"]) > unix_time + 0.3
 
@@ -356,7 +360,7 @@ def run_fleet_check(stores):
 
 def run_main(function):
     """function(directory, is_control) returns whether the bug shows, and a description."""
-    directory, status = tempfile.mkdtemp(prefix="xalog-dates-"), 2
+    directory, status = tempfile.mkdtemp(prefix="xalog-reproduction-"), 2
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         has_bug, description = function(directory, "--control" in sys.argv)

@@ -45,7 +45,7 @@ These were left, because each result is right:
 
 - `verify` cannot notice that the newest round is deleted. `plan-restore` passed over a damaged one without a word, and now names it.
 - `plan-restore` gives a gap's end as the next restorable round, and `verify` as the first round after it, 1.8 s earlier here.
-- An export that the access rules refuse leaves an empty `.partial` file, which the next run reuses.
+- An export that the access rules refused left an empty `.partial` file; that [is fixed](bugs/tools-leave-files-or-misreport.md).
 
 ## Access rules, export and diagnostics
 

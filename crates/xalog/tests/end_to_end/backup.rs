@@ -122,7 +122,13 @@ async fn a_later_backup_copies_the_difference_and_follows_the_cleaner() {
     fixture.restore("restored", &["--accept-data-loss"]).assert_success();
     let client = fixture.node.crash_and_restart();
     assert_eq!(try_get(&client, "row-99").await.unwrap(), Some("d".repeat(10_000)));
-    let log = fixture.node.process.read_log_tail();
+    // A node can answer before it has logged that it serves.
+    let has_logged_start = async || {
+        let log = fs::read_to_string(&fixture.node.process.log_path).unwrap();
+        log.matches("was_rebuilt=").count() >= 2
+    };
+    wait_until("the restored node has logged its start", has_logged_start).await;
+    let log = fs::read_to_string(&fixture.node.process.log_path).unwrap();
     assert!(log.rsplit_once("was_rebuilt=").is_some_and(|(_, value)| value.starts_with("false")), "{log}");
 }
 

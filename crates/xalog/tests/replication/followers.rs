@@ -41,7 +41,13 @@ async fn a_successor_has_the_fence_of_a_branch_and_rebuilds_no_index() {
     let client = group.connect_to_leader().await;
     check_store(&client).await;
     assert_fenced(&client, RollbackCondition::UnlessFenced).await;
-    let log = fs::read_to_string(&group.members[group.wait_for_leader().await].log_path).unwrap();
+    let log_path = &group.members[group.wait_for_leader().await].log_path;
+    // A node can answer before it has logged that it serves.
+    wait_until("the successor has logged its start", async || {
+        fs::read_to_string(log_path).unwrap().contains("was_rebuilt=")
+    })
+    .await;
+    let log = fs::read_to_string(log_path).unwrap();
     assert!(log.contains("was_rebuilt=false"), "{log}");
 }
 

@@ -151,3 +151,13 @@ a9fe181b against 62e7ae23, alternately, on the same kind of VM with idle syncs o
 | One group, interactive | Bookings/s | 42,362; 38,240; 39,534 | 38,826; 35,150; 15,048 | -11% |
 
 The likely cause on one node is [the second sync](synced-position.md), which was not timed by itself. Java was not measured again.
+
+The same commands ran for a9fe181b against be934c8b, on a quiet host. A wrong filter kept only each run's first six seconds, so these are bookings a second in seconds 4 to 6, without latencies or the audits' results. They rank the two and no more.
+
+| Workload | 0.3.0 | With the fixes | Change of the median |
+|---|---|---|---|
+| One node | 142,700; 191,700; 194,400 | 158,800; 152,600; 163,500 | -17% |
+| One node, one booking in flight | 1,157; 1,242; 1,242 | 848; 785; 742 | -37% |
+| One group, interactive | 38,700; 40,800; 41,000 | 38,600; 38,500; 38,200 | -5% |
+
+So the fixes after 62e7ae23 add no cost that these loads show. They omit two voters, whose overwrites a model tester found 17 to 23% slower in two noisy comparisons, probably because [the cleaner's passes can run one at a time](bugs/filled-mirror-cannot-take-cleaner-output.md).

@@ -8,6 +8,6 @@ Scripts: none
 - **Symptom:** Retried Java work commits twice if it commits on an existing thread, such as a pool's, or without a xalog branch under an unregistered manager, and then fails retryably. A plain `ExecutorService` inside `@RetryTransaction` suffices. The Python and Rust helpers see only their own thread or task.
 - **Tried:** [Two fixes](retry-repeats-unobserved-transaction.md) cover the threads that the work creates.
 - **Proof:** In run A, the work hands a task to a pool's thread, which commits. In run B, another request hands it the same task at the same moment. The client gets the same calls on the same threads, and only B permits a retry. Refusing a retry after any commit in the JVM would be safe in both, but ends nearly all retries under load, which the manual promises.
-- **Fixed for `@Async` and Spring's executors:** `ExecutorObserver` wraps the decorator of each `ThreadPoolTaskExecutor` and `SimpleAsyncTaskExecutor` bean with `Retries.observeTask`, which carries the attempt to the task. A queued task may commit later, so a retry [fences it](async-bookings-starve-their-executor.md); waiting for it starved the executor. Schedulers are omitted, and so are executors with their own queue, which may cast its tasks, and those whose decorator is replaced after the startup. `AsyncRetryTest` failed without the fix.
+- **Fixed for `@Async` and Spring's executors:** `ExecutorObserver` wraps the decorator of each `ThreadPoolTaskExecutor` and `SimpleAsyncTaskExecutor` bean with `Retries.observeTask`, which carries the attempt to the task. A queued task may commit later, so it [prevents the retry](pending-task-prevents-retry.md); waiting for it [starved the executor](async-bookings-starve-their-executor.md). Schedulers are omitted, and so are executors with their own queue, which may cast its tasks, and those whose decorator is replaced after the startup. `AsyncRetryTest` failed without the fix.
 - **Workaround:** Commit on the work's own thread, use one of those executors, or make the task idempotent.
 - **Test:** The expected failure `RetriesTest.knownBugWorkIsRepeatedAfterACommitOnAnExistingThread`. It replaces a test that asserted the second commit.

@@ -157,7 +157,6 @@ final class Branch extends XaBranch {
             buffer.disableDeferral();
         }
         TransactionAttempt.observeBranch(this);
-        TaskFence.admitTransaction();
     }
 
     Branch(XalogClient client, FleetBranch parent, XalogXid initialXid, boolean mayDeferLocks) {

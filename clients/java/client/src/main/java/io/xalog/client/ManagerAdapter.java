@@ -73,14 +73,9 @@ public abstract class ManagerAdapter {
         TransactionAttempt.observeTransaction(this::findManagedTransaction);
     }
 
-    /**
-     * Must run on the thread that begins a transaction. The next report replaces this one.
-     *
-     * @throws IllegalStateException if the thread runs a task of an attempt that has been retried
-     */
+    /** For a manager that can begin a transaction without a lookup that finds it. The next report replaces this one. */
     protected static void reportNewTransaction(ManagedTransaction transaction) {
         TransactionAttempt.observeTransaction(() -> transaction);
-        TaskFence.admitTransaction();
     }
 
     /** This thread's transactions, at most one of each manager. */

@@ -63,10 +63,17 @@ public final class Retries {
 
     /**
      * For integrations. Returns task in a form whose transactions count as those of the calling thread's attempt, on
-     * whichever thread it runs. Once that attempt has been retried, the task can begin no transaction.
+     * whichever thread it runs. That attempt is not retried while the task is queued or running.
      */
     public static Runnable observeTask(Runnable task) {
         return TransactionAttempt.observeTask(task);
+    }
+
+    /** For integrations. Reports that an executor has rejected task, which may be a result of {@link #observeTask}. */
+    public static void reportRejectedTask(Runnable task) {
+        if (task instanceof ObservedTask observedTask) {
+            observedTask.setPending(false);
+        }
     }
 
     /** See {@link #callTransaction}. */
@@ -110,7 +117,8 @@ public final class Retries {
                 XalogException failure = attempt.findRetryableFailure(exception);
                 if (failure == null || changeTests.stream().anyMatch(BooleanSupplier::getAsBoolean)
                         || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)
-                        || !attempt.tryFenceTasks(exception)) {
+                        || !attempt.canRetry(exception)) {
+                    attempt.addOmissionReason(exception);
                     throw exception;
                 }
             } finally {

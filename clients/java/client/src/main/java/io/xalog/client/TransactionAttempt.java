@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +36,9 @@ final class TransactionAttempt {
     private final Set<Branch> otherThreadBranches = ConcurrentHashMap.newKeySet();
     /** The latest report of each transaction, by its ID. */
     private final Map<Object, ManagedTransaction> transactions = new ConcurrentHashMap<>();
-    private final TaskFence taskFence = new TaskFence();
+    /** The number of observed tasks that are queued or running. */
+    private final AtomicInteger pendingTaskCount = new AtomicInteger();
+    private volatile boolean hasTasks;
     private volatile boolean isFinished;
     /** See {@link Retries#addStateCheck}. */
     private volatile boolean hasEarlierState;
@@ -77,27 +80,46 @@ final class TransactionAttempt {
 
     /** See {@link Retries#observeTask}. */
     static Runnable observeTask(Runnable task) {
-        TransactionAttempt current = CURRENT.get();
-        Runnable fencedTask = TaskFence.wrapTask(task, current == null ? null : current.taskFence);
         List<TransactionAttempt> observers = listObservers();
-        return observers.isEmpty() ? fencedTask : () -> {
-            List<TransactionAttempt> outerObservers = listObservers();
-            OBSERVERS.set(observers);
-            try {
-                fencedTask.run();
-            } finally {
-                OBSERVERS.set(outerObservers);
-            }
-        };
+        return observers.isEmpty() ? task : new ObservedTask(task, observers);
     }
 
-    /** Returns whether a retry may start now. If so, the tasks of this attempt can begin no further transaction. */
-    boolean tryFenceTasks(Exception workFailure) {
-        long transactionCount = taskFence.getTransactionCount();
-        return findRetryableFailure(workFailure) != null && taskFence.tryClose(transactionCount);
+    static void runTask(Runnable task, List<TransactionAttempt> observers) {
+        List<TransactionAttempt> outerObservers = listObservers();
+        OBSERVERS.set(observers);
+        try {
+            task.run();
+        } finally {
+            OBSERVERS.set(outerObservers);
+        }
     }
 
-    /** Must follow {@link #callWork} and any {@link #tryFenceTasks}. */
+    void addPendingTasks(int delta) {
+        hasTasks = true;
+        pendingTaskCount.addAndGet(delta);
+    }
+
+    /** A pending task may still commit. The count is read first, because a task ends after its transactions. */
+    boolean canRetry(Exception workFailure) {
+        return pendingTaskCount.get() == 0 && findRetryableFailure(workFailure) != null;
+    }
+
+    /** Adds a suppressed exception to workFailure if the attempt's tasks may be the reason that it is not retried. */
+    synchronized void addOmissionReason(Exception workFailure) {
+        if (!hasTasks || failure == null || !failure.isRetryable()) {
+            return;
+        }
+        int taskCount = pendingTaskCount.get();
+        if (taskCount > 0) {
+            workFailure.addSuppressed(new IllegalStateException("the attempt was not retried, because " + taskCount
+                    + " of its tasks are queued or running; submit tasks after the commit"));
+        } else if (listOutcomes().contains(Outcome.POSSIBLY_COMMITTED)) {
+            workFailure.addSuppressed(new IllegalStateException(
+                    "the attempt was not retried, because it or one of its tasks may have committed a transaction"));
+        }
+    }
+
+    /** Must follow {@link #callWork} and any {@link #canRetry}. */
     void endObservation() {
         isFinished = true;
     }

@@ -2,6 +2,9 @@ package io.xalog.spring;
 
 import io.xalog.client.Retries;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.RejectedExecutionHandler;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Supplier;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.interceptor.AsyncExecutionAspectSupport;
@@ -32,6 +35,19 @@ final class ExecutorObserver implements BeanPostProcessor, BeanFactoryAware, Sma
         @Override
         public Runnable decorate(Runnable task) {
             return Retries.observeTask(delegate == null ? task : delegate.decorate(task));
+        }
+    }
+
+    /** If delegate returns normally, it may have queued the task again. */
+    private record ObservingHandler(RejectedExecutionHandler delegate) implements RejectedExecutionHandler {
+        @Override
+        public void rejectedExecution(Runnable task, ThreadPoolExecutor executor) {
+            try {
+                delegate.rejectedExecution(task, executor);
+            } catch (RejectedExecutionException rejection) {
+                Retries.reportRejectedTask(task);
+                throw rejection;
+            }
         }
     }
 
@@ -83,10 +99,19 @@ final class ExecutorObserver implements BeanPostProcessor, BeanFactoryAware, Sma
         }
         if (candidate instanceof ThreadPoolTaskExecutor executor && hasDefaultQueue(executor)) {
             executor.setTaskDecorator(wrapDecorator(executor));
+            observeRejections(executor);
         } else if (candidate instanceof SimpleAsyncTaskExecutor executor) {
             executor.setTaskDecorator(wrapDecorator(executor));
         }
         return candidate;
+    }
+
+    /** The getter of the pool throws before the executor's initialization. */
+    private static void observeRejections(ThreadPoolTaskExecutor executor) {
+        if (new DirectFieldAccessor(executor).getPropertyValue("threadPoolExecutor") instanceof ThreadPoolExecutor pool
+                && !(pool.getRejectedExecutionHandler() instanceof ObservingHandler)) {
+            pool.setRejectedExecutionHandler(new ObservingHandler(pool.getRejectedExecutionHandler()));
+        }
     }
 
     /** Another queue may cast its tasks, to order them by priority. */

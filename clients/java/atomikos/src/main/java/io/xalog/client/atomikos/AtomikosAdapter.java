@@ -80,7 +80,7 @@ final class AtomikosAdapter extends ManagerAdapter {
 
     /** Requires that Atomikos has assembled its components. */
     void observeTransactions() {
-        ObservedTransactionManager.installListener(log.getObserver(), ManagerAdapter::reportNewTransaction, () -> {
+        ObservedTransactionManager.installListener(log.getObserver(), () -> {
             reportCurrentTransaction();
             CompositeTransaction transaction = getCurrentTransaction();
             if (transaction != null && transaction.getCompositeCoordinator() instanceof CoordinatorImp coordinator) {

@@ -8,19 +8,13 @@ import com.atomikos.icatch.SysException;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.TransactionManagerImp;
 import com.google.common.collect.MapMaker;
-import io.xalog.client.ManagedTransaction;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.transaction.xa.XAException;
 
-/**
- * Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that.
- * beginListener precedes it for a new transaction, and may refuse that by throwing.
- */
-record ObservedTransactionManager(CompositeTransactionManager manager, Consumer<ManagedTransaction> beginListener,
-        Runnable listener, ShutdownCheck shutdownCheck, CoordinatorObserver observer)
-        implements CompositeTransactionManager {
+/** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
+record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener, ShutdownCheck shutdownCheck,
+        CoordinatorObserver observer) implements CompositeTransactionManager {
     /** By transaction, the number of suspensions minus that of resumptions. A second thread may resume one. */
     private static final Map<Object, Integer> SUSPENSION_COUNTS = new MapMaker().weakKeys().makeMap();
 
@@ -29,11 +23,9 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Consumer<
     }
 
     /** Wraps the manager of this run of Atomikos, whether or not its JTA plugin has been initialized yet. */
-    static void installListener(
-            CoordinatorObserver observer, Consumer<ManagedTransaction> beginListener, Runnable listener) {
+    static void installListener(CoordinatorObserver observer, Runnable listener) {
         CompositeTransactionManager observed = new ObservedTransactionManager(
-                Configuration.getCompositeTransactionManager(), beginListener, listener, ShutdownCheck.installCheck(),
-                observer);
+                Configuration.getCompositeTransactionManager(), listener, ShutdownCheck.installCheck(), observer);
         Configuration.installCompositeTransactionManager(observed);
         TransactionManagerImp.installTransactionManager(observed);
     }
@@ -50,12 +42,6 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Consumer<
 
     private CompositeTransaction createObservedTransaction(Supplier<CompositeTransaction> factory) {
         CompositeTransaction transaction = shutdownCheck.createTransaction(factory);
-        try {
-            beginListener.accept(new AtomikosTransaction(transaction));
-        } catch (IllegalStateException refusal) {
-            transaction.rollback();
-            throw refusal;
-        }
         transaction.addSubTxAwareParticipant(new OnePhaseCheck(observer));
         listener.run();
         return transaction;

@@ -2,19 +2,15 @@ package io.xalog.client.managers;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.imp.CoordinatorImp;
-import io.xalog.client.Retries;
 import io.xalog.client.XalogSession;
 import io.xalog.testing.HookResource;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Transaction;
 import java.lang.reflect.Method;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -58,25 +54,5 @@ class AtomikosTest extends TransactionManagerTest {
             manager.resume(outer);
             manager.rollback();
         }
-    }
-
-    @Test
-    void taskOfARetriedAttemptCannotBeginATransaction() throws Exception {
-        List<Runnable> tasks = new ArrayList<>();
-        Retries.runTransaction(Duration.ofMinutes(1), () -> {
-            if (tasks.isEmpty()) {
-                tasks.add(Retries.observeTask(() -> {
-                    assertThrows(IllegalStateException.class, manager::begin);
-                    assertThrows(IllegalStateException.class, clients.get(1)::beginTransaction);
-                }));
-                failRetryably();
-            }
-        });
-        tasks.get(0).run();
-        assertNull(manager.getTransaction());
-        manager.begin();
-        enlistSession(1).add(key, 1);
-        manager.commit();
-        assertEquals(List.of(0L, 1L), readCounters(key));
     }
 }

@@ -72,6 +72,14 @@ class DatabaseBranchTest extends DatabaseFixture {
     }
 
     @Test
+    void knownBugSecondBorrowWaitsForTheAbortOnAPausedServer() throws Exception {
+        String hasEnded = runSteps(Manager.ATOMIKOS, "set-short-timeout set-short-borrow-timeout begin write-node"
+                + " borrow-from-atomikos insert pause-backend-during-borrow", "");
+        expectFailure("timeout-abort-blocks-second-borrow", () -> assertEquals("true", hasEnded));
+        assertEquals("false", hasEnded);
+    }
+
+    @Test
     void knownBugBorrowWithASilentLoginOutlastsTheTimeout() throws Exception {
         String hasEnded = runSteps("report-borrow-with-silent-login");
         expectFailure("borrow-waits-for-silent-login", () -> assertEquals("true", hasEnded));

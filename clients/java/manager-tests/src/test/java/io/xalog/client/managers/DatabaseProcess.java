@@ -99,6 +99,7 @@ final class DatabaseProcess {
     private XAConnection otherConnection;
     private Class<?> providerClass = PGXADataSource.class;
     private int maxPoolSize = 8;
+    private int borrowTimeoutSeconds = 30;
     private boolean isRecoveryEnabled = true;
     private boolean isAutoCommitEnabled = true;
     private String initialSql = "";
@@ -165,6 +166,7 @@ final class DatabaseProcess {
         }
         switch (step) {
             case "set-short-timeout" -> manager.setTransactionTimeout(SHORT_TIMEOUT_SECONDS);
+            case "set-short-borrow-timeout" -> borrowTimeoutSeconds = SHORT_TIMEOUT_SECONDS;
             case "set-long-timeout" -> manager.setTransactionTimeout(600);
             case "begin" -> {
                 manager.begin();
@@ -217,6 +219,8 @@ final class DatabaseProcess {
             case "report-borrow-with-silent-login" -> System.out.println("result " + tryBorrowWithSilentLogin());
             case "pause-backend-during-abort" -> pauseBackendUntil("assert-no-network-timeout");
             case "pause-backend-during-rollback" -> pauseBackendUntil("rollback-with-any-error");
+            case "pause-backend-during-borrow" -> pauseBackendUntil("report-second-borrow");
+            case "report-second-borrow" -> System.out.println("result " + trySecondBorrow());
             case "rollback-with-any-error" -> {
                 try {
                     manager.rollback();
@@ -266,6 +270,7 @@ final class DatabaseProcess {
                 poolSource.setUrl(source.getUrl());
                 poolSource.setUser(source.getUser());
                 lastAtomikosPool = createAtomikosPool(poolSource);
+                lastAtomikosPool.setBorrowConnectionTimeout(borrowTimeoutSeconds);
                 runStep("borrow-again-from-atomikos");
             }
             case "borrow-again-from-atomikos" -> useConnection(lastAtomikosPool.getConnection());
@@ -571,6 +576,16 @@ final class DatabaseProcess {
                 return true;
             }).completeOnTimeout(false, 3 * SHORT_TIMEOUT_SECONDS, TimeUnit.SECONDS).get();
         }
+    }
+
+    /** Returns whether a borrow in this thread's transaction ends within 30 s, which exceeds an XA call's timeout. */
+    private boolean trySecondBorrow() throws Exception {
+        Transaction suspended = manager.suspend();
+        return CompletableFuture.supplyAsync(() -> {
+            assertDoesNotThrow(() -> manager.resume(suspended));
+            assertThrows(SQLException.class, lastAtomikosPool::getConnection);
+            return true;
+        }).completeOnTimeout(false, 30, TimeUnit.SECONDS).get();
     }
 
     /** Closes pooledConnection, stops its server process, and runs step once the timeout's abort waits for that. */

@@ -1,0 +1,34 @@
+package io.xalog.client;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A task that each of its observers counts as pending, from its submission until it ends or is rejected. */
+final class ObservedTask implements Runnable {
+    private final Runnable task;
+    private final List<TransactionAttempt> observers;
+    private final AtomicBoolean isPending = new AtomicBoolean();
+
+    ObservedTask(Runnable task, List<TransactionAttempt> observers) {
+        this.task = task;
+        this.observers = observers;
+        setPending(true);
+    }
+
+    @Override
+    public void run() {
+        // A rejection handler may have submitted the task to another executor.
+        setPending(true);
+        try {
+            TransactionAttempt.runTask(task, observers);
+        } finally {
+            setPending(false);
+        }
+    }
+
+    void setPending(boolean newValue) {
+        if (isPending.getAndSet(newValue) != newValue) {
+            observers.forEach(observer -> observer.addPendingTasks(newValue ? 1 : -1));
+        }
+    }
+}

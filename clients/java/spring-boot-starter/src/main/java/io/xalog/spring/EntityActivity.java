@@ -42,6 +42,7 @@ final class EntityActivity {
 
     private final Supplier<List<EntityState>> trackedStates;
     private final Function<Object, EntityState> newStateLookup;
+    private final Function<Row, Object> suspendedEntityLookup;
     private final BiConsumer<Object, EntityState> mergeListener;
     /** All are null before the first event. Events of other types are ignored, so that a batch job uses no memory. */
     private Map<Object, EntityState> statesByEntity;
@@ -70,13 +71,15 @@ final class EntityActivity {
 
     /**
      * trackedStates has the entities that precede the transaction. newStateLookup returns the state of one that it
-     * has since loaded into a suspended EntityManager, or null. mergeListener gets each unmanaged entity before
-     * its merge, with its tracked state or null.
+     * has since loaded into a suspended EntityManager, or null. suspendedEntityLookup returns a row's instance in
+     * such an EntityManager, or null. mergeListener gets each unmanaged entity before its merge, with its tracked
+     * state or null.
      */
     EntityActivity(Supplier<List<EntityState>> trackedStates, Function<Object, EntityState> newStateLookup,
-            BiConsumer<Object, EntityState> mergeListener) {
+            Function<Row, Object> suspendedEntityLookup, BiConsumer<Object, EntityState> mergeListener) {
         this.trackedStates = trackedStates;
         this.newStateLookup = newStateLookup;
+        this.suspendedEntityLookup = suspendedEntityLookup;
         this.mergeListener = mergeListener;
     }
 
@@ -130,6 +133,15 @@ final class EntityActivity {
             Optional.ofNullable(newStateLookup.apply(entity)).ifPresent(this::addToIndex);
         }
         return statesByEntity.get(entity);
+    }
+
+    /** A lazy load may have added row, which may be null, to a suspended EntityManager since the index was built. */
+    private boolean isRowTracked(Row row) {
+        buildIndex();
+        if (row != null && !copiesByRow.containsKey(row)) {
+            Optional.ofNullable(suspendedEntityLookup.apply(row)).ifPresent(this::findState);
+        }
+        return copiesByRow.containsKey(row);
     }
 
     boolean isTracked(Object entity) {
@@ -218,7 +230,7 @@ final class EntityActivity {
     void recordCallbackStart(Object entity, Supplier<Row> row, Supplier<Object[]> values) {
         buildIndex();
         boolean mayHaveOtherCopy = !statesByEntity.containsKey(entity) || statesByEntity.size() > copiesByRow.size();
-        valuesBeforeCallbacks = mayHaveOtherCopy && copiesByRow.containsKey(row.get()) ? values.get() : null;
+        valuesBeforeCallbacks = mayHaveOtherCopy && isRowTracked(row.get()) ? values.get() : null;
     }
 
     void recordCallbackEnd(Supplier<Row> row, String[] names, Supplier<Object[]> values) {
@@ -257,8 +269,7 @@ final class EntityActivity {
     private void resolveWrites() {
         for (Supplier<Write> supplier : pendingWrites) {
             Write write = supplier.get();
-            buildIndex();
-            if (write != null && entityTypes.contains(write.row.entityType)) {
+            if (write != null && (isRowTracked(write.row) || entityTypes.contains(write.row.entityType))) {
                 writtenProperties.computeIfAbsent(write.row, row -> new HashSet<>()).add(write.propertyName);
                 copiesByRow.replace(write.row, write.entity);
             }

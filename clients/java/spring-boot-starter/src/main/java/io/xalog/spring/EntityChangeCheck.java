@@ -1,16 +1,19 @@
 package io.xalog.spring;
 
+import io.xalog.spring.EntityActivity.Row;
 import io.xalog.spring.EntityState.PersistenceContext;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -126,15 +129,19 @@ final class EntityChangeCheck {
         /** The EntityManagers that precede the transaction, with the entities that its rollback would detach. */
         private final Map<EntityManagerHolder, Supplier<List<EntityState>>> initialStates = new HashMap<>();
         private final List<SuspendedManager> suspendedManagers = new ArrayList<>();
-        private final EntityActivity activity =
-                new EntityActivity(this::listTrackedStates, this::findNewState, this::checkSuspendedMerge);
+        private final EntityActivity activity = new EntityActivity(
+                this::listTrackedStates, this::findNewState, this::findSuspendedEntity, this::checkSuspendedMerge);
         /** They update the baselines of the changes that the transaction saves. */
         private final List<Runnable> commitActions = new ArrayList<>();
         private List<EntityManagerHolder> holdersAtSuspension = List.of();
         private boolean hasXalogBranch;
         private boolean isCompleting;
+        /** Spring's beforeCompletion hooks precede the flush, and its afterCommit hooks follow it. */
+        private boolean isSuspendedAfterFlush;
         /** A property that an inner transaction changed before it failed. */
         private String failedChange;
+        /** A property that this transaction changed in an unmanaged entity, and an inner one in its own copy. */
+        private String supersededChange;
 
         TransactionEntities(TransactionExecution execution) {
             for (EntityManagerHolder holder : BoundEntityManagers.listHolders(unitCheck)) {
@@ -155,7 +162,7 @@ final class EntityChangeCheck {
                     owners.put(manager.holder, manager.owner);
                 }
                 for (EntityManagerHolder holder : outer.holdersAtSuspension) {
-                    owners.put(holder, outer.isReadOnly || outer.isCompleting ? null : outer);
+                    owners.put(holder, outer.isReadOnly || outer.isSuspendedAfterFlush ? null : outer);
                 }
             }
             owners.keySet().removeAll(initialStates.keySet());
@@ -184,6 +191,14 @@ final class EntityChangeCheck {
                     .filter(Objects::nonNull).findFirst().orElse(null);
         }
 
+        /** Only Hibernate's events supply a row. */
+        private Object findSuspendedEntity(Row row) {
+            return suspendedManagers.stream()
+                    .map(manager -> EntityState.findOpenContext(manager.holder.getEntityManager()))
+                    .map(context -> HibernateRows.findEntity(context, row))
+                    .filter(Objects::nonNull).findFirst().orElse(null);
+        }
+
         /** Only trackedState, which may be null, reveals a change inside an element of a collection of values. */
         private void checkSuspendedMerge(Object entity, EntityState trackedState) {
             for (SuspendedManager manager : suspendedManagers) {
@@ -196,6 +211,14 @@ final class EntityChangeCheck {
                 } else if (change != null) {
                     commitActions.add(() -> SuspendedMerges.markEntity(entity, change));
                 }
+            }
+        }
+
+        /** A merge shares mutable values, so a later change to the copy also makes the suspended original dirty. */
+        private void checkSharedValues(EntityState state) {
+            if (activity.hasMerged(state)
+                    && !Collections.disjoint(state.listChanges(), activity.listWrittenProperties(state.getRow()))) {
+                checkSuspendedMerge(state.entity(), state);
             }
         }
 
@@ -216,12 +239,21 @@ final class EntityChangeCheck {
         @Override
         public void suspend() {
             holdersAtSuspension = BoundEntityManagers.listHolders(unitCheck);
+            isSuspendedAfterFlush = isCompleting && !isActiveOnThread();
             suspendedTransaction.set(this);
         }
 
         @Override
         public void resume() {
             suspendedTransaction.set(parent);
+            if (isCompleting) {
+                checkFailedChange();
+            }
+        }
+
+        private boolean isActiveOnThread() {
+            return registry.getTransactionStatus() == Status.STATUS_ACTIVE
+                    && registry.getResource(EntityChangeCheck.this) == this;
         }
 
         @Override
@@ -231,10 +263,11 @@ final class EntityChangeCheck {
                     .anyMatch(ConnectionHolder.class::isInstance)) {
                 activity.recordStatement();
             }
-            if (registry.getTransactionStatus() != Status.STATUS_ACTIVE) {
-                return;
-            }
-            if (failedChange != null) {
+            checkFailedChange();
+        }
+
+        private void checkFailedChange() {
+            if (failedChange != null && registry.getTransactionStatus() == Status.STATUS_ACTIVE) {
                 // Spring only logs an exception from here.
                 registry.registerInterposedSynchronization(new EntityManagerFactoryCheck.BeforeCompletion(() -> {
                     throw new IllegalStateException("an inner transaction with xalog changed " + failedChange
@@ -252,6 +285,9 @@ final class EntityChangeCheck {
 
         private void checkChanges() {
             boolean hasWrites = hasXalogBranch && ReadOnlyCheck.hasStoreWrites();
+            Assert.state(!hasWrites || supersededChange == null, () -> "this transaction has written to xalog, and"
+                    + " would commit without its change to " + supersededChange + ", which an inner transaction has"
+                    + " updated in another copy; load the entity inside the transaction that changes it");
             for (EntityManagerHolder holder : listKnownHolders()) {
                 DetachedEntities entities = DetachedEntities.getInstance(holder);
                 if (hasWrites) {
@@ -277,6 +313,7 @@ final class EntityChangeCheck {
                     manager.listStates().forEach(this::checkMerge);
                 }
                 for (EntityState state : activity.hasSavedChanges() ? manager.listStates() : List.<EntityState>of()) {
+                    checkSharedValues(state);
                     // The owner's unflushed change may equal this transaction's, as after two increments. Without a
                     // write to a store, an outer transaction may assign the property, as under Spring's own managers.
                     markOutdatedProperties(state, () -> manager.owner == null ? activity.getLatestState(state)
@@ -347,9 +384,28 @@ final class EntityChangeCheck {
                 EntityState savedState = activity.getMergedState(state).captureWrittenState(activity);
                 if (savedState != state) {
                     savedStates.put(state, savedState);
+                    recordSupersededChanges(state);
                 }
             }
             return savedStates;
+        }
+
+        /** An update of a copy replaces the baseline of state, which would hide the changes of outer transactions. */
+        private void recordSupersededChanges(EntityState state) {
+            if (parent == null || activity.hasMerged(state)) {
+                return;
+            }
+            Set<String> names = new TreeSet<>(activity.listWrittenProperties(state.getRow()));
+            names.retainAll(state.listChanges());
+            names.removeAll(activity.getLatestState(state).listChanges());
+            for (TransactionEntities outer = parent; outer != null && !names.isEmpty(); outer = outer.parent) {
+                TransactionEntities transaction = outer;
+                if (!outer.isReadOnly && outer.activity.isTracked(state.entity())) {
+                    outer.activity.getLatestState(state).listChanges().stream().filter(names::contains).findFirst()
+                            .ifPresent(name -> commitActions.add(() ->
+                                    transaction.supersededChange = state.entity().getClass().getName() + "." + name));
+                }
+            }
         }
 
         @Override

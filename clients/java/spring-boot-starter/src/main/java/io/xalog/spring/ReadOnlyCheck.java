@@ -22,13 +22,24 @@ record ReadOnlyCheck(PersistenceUnitCheck unitCheck, TransactionSynchronizationR
     /** Spring only logs an exception from here, so a JTA synchronization throws it. */
     @Override
     public void beforeCompletion() {
-        if (registry.getTransactionStatus() == Status.STATUS_ACTIVE && TransactionSynchronizationManager
-                .getResourceMap().entrySet().stream().anyMatch(
-                        entry -> entry.getValue() instanceof EntityManagerHolder
-                                && !unitCheck.isSkipped(entry.getKey()))) {
-            registry.registerInterposedSynchronization(
-                    new EntityManagerFactoryCheck.BeforeCompletion(ReadOnlyCheck::checkNoWrites));
+        registerJtaSynchronization();
+    }
+
+    void registerJtaSynchronization() {
+        if (registry.getTransactionStatus() == Status.STATUS_ACTIVE) {
+            boolean hadEntityManager = hasEntityManager();
+            registry.registerInterposedSynchronization(new EntityManagerFactoryCheck.BeforeCompletion(() -> {
+                // An EntityManager that a later beforeCompletion hook creates is still bound during the JTA commit.
+                if (hadEntityManager || hasEntityManager()) {
+                    checkNoWrites();
+                }
+            }));
         }
+    }
+
+    private boolean hasEntityManager() {
+        return TransactionSynchronizationManager.getResourceMap().entrySet().stream().anyMatch(
+                entry -> entry.getValue() instanceof EntityManagerHolder && !unitCheck.isSkipped(entry.getKey()));
     }
 
     /** Whether the thread's transaction has written to a store. */

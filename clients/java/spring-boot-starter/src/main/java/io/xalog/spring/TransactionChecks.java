@@ -53,6 +53,10 @@ final class TransactionChecks implements DisposableBean {
                 return;
             }
             try {
+                TransactionSynchronizationManager.registerSynchronization(new OpenTransactionRollback(
+                        manager.getTransactionManager(), registry, registry.getTransactionKey()));
+                // Spring ignores the beforeCompletion of a synchronization that another one registers in that phase.
+                registerReadOnlyCheck();
                 if (OptionalLibraries.HAS_SPRING_JDBC) {
                     ConnectionCheck.watchTransaction(verdicts, registry);
                 }
@@ -119,17 +123,25 @@ final class TransactionChecks implements DisposableBean {
         factoryCheck.registerCheck(registry);
         if (unitCheck != null && registry.getResource(this) == null) {
             joinEntityManagers(null);
+            if (TransactionSynchronizationManager.isCurrentTransactionReadOnly()) {
+                // The caller may be a beforeCompletion hook, and no listener has registered the check.
+                new ReadOnlyCheck(unitCheck, registry).registerJtaSynchronization();
+            }
         }
         if (changeCheck != null) {
             changeCheck.recordXalogEnlistment();
         }
-        if (unitCheck != null && TransactionSynchronizationManager.isCurrentTransactionReadOnly()
-                && TransactionSynchronizationManager.isSynchronizationActive()) {
-            TransactionSynchronizationManager.registerSynchronization(new ReadOnlyCheck(unitCheck, registry));
-        }
+        registerReadOnlyCheck();
         if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
             ConnectionCheck.watchTransaction(verdicts, registry).recordXalogEnlistment();
+        }
+    }
+
+    private void registerReadOnlyCheck() {
+        if (unitCheck != null && TransactionSynchronizationManager.isCurrentTransactionReadOnly()
+                && TransactionSynchronizationManager.isSynchronizationActive()) {
+            TransactionSynchronizationManager.registerSynchronization(new ReadOnlyCheck(unitCheck, registry));
         }
     }
 

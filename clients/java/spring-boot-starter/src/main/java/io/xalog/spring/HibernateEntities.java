@@ -1,5 +1,7 @@
 package io.xalog.spring;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.xalog.spring.EntityActivity.Row;
 import jakarta.persistence.EntityManager;
 import java.math.BigDecimal;
@@ -55,6 +57,17 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
     static boolean isUnloadedCollection(Object value) {
         return value instanceof PersistentCollection<?> collection && !collection.wasInitialized();
+    }
+
+    /** value is a collection, a map or an array. An unloaded collection has only its queued additions. */
+    static Collection<?> listLoadedElements(Object value) {
+        if (isUnloadedCollection(value)) {
+            return Streams.stream(((PersistentCollection<?>) value).queuedAdditionIterator()).filter(Objects::nonNull)
+                    .toList();
+        }
+        return value instanceof Map<?, ?> map ? map.values()
+                : value instanceof Collection<?> elements ? elements
+                : ObjectUtils.isArray(value) ? Arrays.asList(ObjectUtils.toObjectArray(value)) : List.of();
     }
 
     @Override
@@ -374,10 +387,12 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         if (type instanceof CollectionType collectionType) {
             boolean isDirty = !(value instanceof PersistentCollection<?> collection) || collection.isDirty();
             // Hibernate's stored values include the application's own collection, with any unflushed changes.
-            if (isUnloadedCollection(value) || isStored && isDirty && !value.getClass().isArray()) {
-                return new CollectionValue(null, isDirty && !isStored);
+            if (isStored && isDirty && !value.getClass().isArray()) {
+                return new CollectionValue(null, false, Set.of());
             }
-            return new CollectionValue(copyElements(collectionType.getElementType(factory), value, factory), isDirty);
+            Type elementType = collectionType.getElementType(factory);
+            return new CollectionValue(isUnloadedCollection(value) ? null : copyElements(elementType, value, factory),
+                    isDirty, isDirty && elementType.isEntityType() ? listChangedElements(value, factory) : Set.of());
         }
         if (type.isAssociationType()) {
             Object identifier = factory.getPersistenceUnitUtil().getIdentifier(value);
@@ -390,6 +405,21 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                     .toList();
         }
         return new BasicValue(type, type.deepCopy(value, factory));
+    }
+
+    /** The entities that the application has added to value or removed from it, compared by identity. */
+    private static Set<Object> listChangedElements(Object value, SessionFactoryImplementor factory) {
+        Set<Object> elements = Sets.newIdentityHashSet();
+        elements.addAll(listLoadedElements(value));
+        if (!(value instanceof PersistentCollection<?> collection) || !collection.wasInitialized()) {
+            return elements;
+        }
+        Set<Object> storedElements = Sets.newIdentityHashSet();
+        // The snapshot also has the additions that were queued when the collection was loaded.
+        listLoadedElements(collection.getStoredSnapshot()).stream()
+                .filter(element -> element == null || factory.getPersistenceUnitUtil().getIdentifier(element) != null)
+                .forEach(storedElements::add);
+        return Sets.symmetricDifference(elements, storedElements).copyInto(Sets.newIdentityHashSet());
     }
 
     private static List<?> copyElements(Type type, Object collection, SessionFactoryImplementor factory) {
@@ -432,12 +462,18 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
     }
 
-    /** elements is null if they are unknown. Loading them is no change. */
-    private record CollectionValue(List<?> elements, boolean isDirty) {
+    /** elements is null if they are unknown, and changedElements then has the queued additions. */
+    private record CollectionValue(List<?> elements, boolean isDirty, Set<Object> changedElements) {
         @Override
         public boolean equals(Object other) {
             return other instanceof CollectionValue value && (elements == null || value.elements == null
-                    ? isDirty == value.isDirty : elements.equals(value.elements));
+                    ? isDirty == value.isDirty && hasQueuedChangesOf(value) && value.hasQueuedChangesOf(this)
+                    : elements.equals(value.elements));
+        }
+
+        /** Loading the elements is no change, so only an unloaded collection must account for those of other. */
+        private boolean hasQueuedChangesOf(CollectionValue other) {
+            return elements != null || changedElements.containsAll(other.changedElements);
         }
 
         @Override

@@ -16,8 +16,8 @@ import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
 import org.hibernate.collection.spi.PersistentCollection;
 import org.hibernate.engine.spi.CascadeStyle;
 import org.hibernate.engine.spi.CascadingActions;
+import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.engine.spi.SessionImplementor;
-import org.hibernate.engine.spi.TypedValue;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.EntityPersister;
 import org.hibernate.type.CollectionType;
@@ -194,16 +194,30 @@ final class CopiedInserts {
         Collection<?> storedElements = HibernateEntities.listLoadedElements(collection.getStoredSnapshot());
         if (collection instanceof Set && property.type instanceof CollectionType type) {
             // A set also inserts a row for a replaced or mutated element, and the latter leaves it clean.
-            Type elementType = type.getElementType(session.getFactory());
-            return !collectValues(elementType, storedElements).containsAll(collectValues(elementType, elements));
+            return !collectValues(type, storedElements, session.getFactory())
+                    .containsAll(collectValues(type, elements, session.getFactory()));
         }
         return collection.isDirty() && elements.size() > storedElements.size()
                 && (storedElements.isEmpty() || !collection.needsRecreate(mapping));
     }
 
-    /** The result compares elements by their mapping, because an embeddable may have no equals method. */
-    private static Set<TypedValue> collectValues(Type elementType, Collection<?> elements) {
-        return elements.stream().filter(Objects::nonNull).map(element -> new TypedValue(elementType, element))
-                .collect(Collectors.toSet());
+    private static Set<ElementValue> collectValues(
+            CollectionType type, Collection<?> elements, SessionFactoryImplementor factory) {
+        Type elementType = type.getElementType(factory);
+        return elements.stream().filter(Objects::nonNull)
+                .map(element -> new ElementValue(elementType, element, factory)).collect(Collectors.toSet());
+    }
+
+    /** Compares by the mapping: an embeddable may have no equals method, and that of a proxy may load it. */
+    private record ElementValue(Type type, Object value, SessionFactoryImplementor factory) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof ElementValue element && type.isEqual(value, element.value, factory);
+        }
+
+        @Override
+        public int hashCode() {
+            return type.getHashCode(value, factory);
+        }
     }
 }

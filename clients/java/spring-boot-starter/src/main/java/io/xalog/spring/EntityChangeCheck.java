@@ -222,6 +222,22 @@ final class EntityChangeCheck {
             }
         }
 
+        /**
+         * An update to the value that a merged original has had all along undoes another writer's change. The marks
+         * of {@link OutdatedEntities} decide instead if that writer was a transaction of this thread.
+         */
+        private void checkRestoredValues(EntityState state) {
+            if (!activity.hasMerged(state) || OutdatedEntities.isMarked(state.entity())) {
+                return;
+            }
+            Map<String, Object> baseline = state.getComparableBaseline();
+            activity.readWrittenValues(state).forEach((name, value) -> Assert.state(
+                    !baseline.containsKey(name) || !Objects.equals(value, baseline.get(name)),
+                    () -> "this transaction has merged an entity of a suspended EntityManager, and would undo another"
+                            + " one's change to " + state.entity().getClass().getName() + "." + name
+                            + "; load the entity inside the inner transaction, or join the outer one"));
+        }
+
         private List<EntityState> listTrackedStates() {
             List<EntityState> states = new ArrayList<>();
             initialStates.values().forEach(supplier -> states.addAll(supplier.get()));
@@ -314,6 +330,7 @@ final class EntityChangeCheck {
                 }
                 for (EntityState state : activity.hasSavedChanges() ? manager.listStates() : List.<EntityState>of()) {
                     checkSharedValues(state);
+                    checkRestoredValues(state);
                     // The owner's unflushed change may equal this transaction's, as after two increments. Without a
                     // write to a store, an outer transaction may assign the property, as under Spring's own managers.
                     markOutdatedProperties(state, () -> manager.owner == null ? activity.getLatestState(state)

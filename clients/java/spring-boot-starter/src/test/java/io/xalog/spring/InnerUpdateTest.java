@@ -11,7 +11,6 @@ import org.hibernate.Hibernate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
@@ -146,18 +145,25 @@ class InnerUpdateTest extends EntityFixture {
                 "journal/bugs/completion-hook-booking-is-overwritten.md appears to be fixed");
     }
 
+    private void mergeAfterConcurrentUpdate(Request request, Object entity, String sql) {
+        CompletableFuture.runAsync(() -> plainTemplate.update(sql)).join();
+        commitWork(request, () -> commitWork(request, () -> request.getCurrentManager().merge(entity)));
+    }
+
     @Test
-    void knownBugInnerMergeOfAnUnchangedEntityKeepsAConcurrentUpdate() throws Throwable {
+    void innerMergeOfAnUnchangedEntityKeepsAConcurrentUpdate() throws Throwable {
+        runJpaRequest(request -> assertRefused("Voyage.slots", () -> mergeAfterConcurrentUpdate(
+                request, request.findVoyage(1), "UPDATE voyages SET slots = 1 WHERE id = 1")));
+        assertSlots(0, 1, 0, 0);
+    }
+
+    @Test
+    void knownBugInnerMergeOfAnUnchangedEntityKeepsAConcurrentUpdateOfAnEmbeddedValue() throws Throwable {
         runJpaRequest(request -> {
-            Voyage voyage = request.findVoyage(1);
-            CompletableFuture.runAsync(() -> plainTemplate.update("UPDATE voyages SET slots = 1 WHERE id = 1")).join();
-            try {
-                commitWork(request, () -> commitWork(request, () -> request.getCurrentManager().merge(voyage)));
-            } catch (UnexpectedRollbackException refusal) {
-                // A refusal also keeps the concurrent update.
-            }
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            assertThrows(AssertionError.class, () -> assertRefused("Shipment.address",
+                    () -> mergeAfterConcurrentUpdate(request, shipment, "UPDATE shipments SET city = 'Kiel'")),
+                    "journal/bugs/unchanged-inner-save-undoes-other-booking.md appears to be fixed");
         });
-        assertThrows(AssertionError.class, () -> assertSlots(0, 1, 0, 0),
-                "journal/bugs/unchanged-inner-save-undoes-other-booking.md appears to be fixed");
     }
 }

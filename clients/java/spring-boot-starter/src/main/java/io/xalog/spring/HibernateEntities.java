@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.hibernate.HibernateException;
 import org.hibernate.SessionEventListener;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
+import org.hibernate.collection.spi.AbstractPersistentCollection;
 import org.hibernate.collection.spi.PersistentCollection;
 import org.hibernate.engine.spi.CascadeStyle;
 import org.hibernate.engine.spi.CascadingActions;
@@ -36,6 +37,7 @@ import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.EntityPersister;
+import org.hibernate.proxy.HibernateProxy;
 import org.hibernate.resource.transaction.backend.jta.internal.JtaTransactionCoordinatorImpl;
 import org.hibernate.type.BasicType;
 import org.hibernate.type.CollectionType;
@@ -417,9 +419,18 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         Set<Object> storedElements = Sets.newIdentityHashSet();
         // The snapshot also has the additions that were queued when the collection was loaded.
         listLoadedElements(collection.getStoredSnapshot()).stream()
-                .filter(element -> element == null || factory.getPersistenceUnitUtil().getIdentifier(element) != null)
+                .filter(element -> element == null || isPersistent(element, collection, factory))
                 .forEach(storedElements::add);
         return Sets.symmetricDifference(elements, storedElements).copyInto(Sets.newIdentityHashSet());
+    }
+
+    /** A new entity may have an assigned identifier, so that decides only if collection is detached. */
+    private static boolean isPersistent(
+            Object element, PersistentCollection<?> collection, SessionFactoryImplementor factory) {
+        return collection instanceof AbstractPersistentCollection<?> attached && attached.getSession() != null
+                ? element instanceof HibernateProxy
+                        || attached.getSession().getPersistenceContextInternal().isEntryFor(element)
+                : factory.getPersistenceUnitUtil().getIdentifier(element) != null;
     }
 
     private static List<?> copyElements(Type type, Object collection, SessionFactoryImplementor factory) {

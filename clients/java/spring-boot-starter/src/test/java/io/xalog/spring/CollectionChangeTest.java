@@ -201,7 +201,7 @@ class CollectionChangeTest extends DatabaseFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"add", "add and load", "load and add", "remove"})
+    @ValueSource(strings = {"add", "add and load", "assign identifier and load", "load and add", "remove"})
     void innerChangeAfterAQueuedAdditionIsRefused(String change) throws Throwable {
         runCartRequest((request, cart) -> request.rollBackTransaction(() -> {
             cart.addItem();
@@ -212,7 +212,7 @@ class CollectionChangeTest extends DatabaseFixture {
                 if (change.equals("remove")) {
                     cart.items.remove(0);
                 } else {
-                    cart.addItem();
+                    cart.addItem().id = change.startsWith("assign") ? Integer.valueOf(100) : null;
                 }
                 if (change.endsWith("load")) {
                     assertEquals(3, cart.items.size());

@@ -1,6 +1,7 @@
 package io.xalog.spring;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
 import jakarta.persistence.CascadeType;
@@ -31,6 +32,8 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** A change to a collection of a suspended or detached entity is written exactly once, or refused. */
 class CollectionChangeTest extends DatabaseFixture {
@@ -236,5 +239,39 @@ class CollectionChangeTest extends DatabaseFixture {
         }));
         assertCounters(sailing, 0, 100);
         assertRowCount(2, "items");
+    }
+
+    /** Replaces an element of cart.coupons and merges cart once, in a REQUIRES_NEW booking of an afterCommit hook. */
+    private void replaceCouponAfterCommit(Request request, Cart cart) {
+        request.createTemplate().executeWithoutResult(status ->
+                TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
+                    @Override
+                    public void afterCommit() {
+                        bookSlot(request, () -> {
+                            cart.coupons.remove("first");
+                            cart.coupons.add("third");
+                            request.getCurrentManager().merge(cart);
+                        });
+                    }
+                }));
+    }
+
+    @Test
+    void mergeInAnAfterCommitHookInsertsAnElementOfALoadedSetOnce() throws Throwable {
+        runCartRequest((request, cart) -> {
+            assertEquals(2, cart.coupons.size());
+            replaceCouponAfterCommit(request, cart);
+        });
+        assertCounters(sailing, 0, 100);
+        assertRowCount(2, "coupons");
+    }
+
+    @Test
+    void knownBugMergeInAnAfterCommitHookInsertsAnElementOfALazySetOnce() throws Throwable {
+        runCartRequest(this::replaceCouponAfterCommit);
+        assertCounters(sailing, 0, 100);
+        List<String> coupons = plainTemplate.queryForList("SELECT coupons FROM coupons ORDER BY 1", String.class);
+        assertThrows(AssertionError.class, () -> assertEquals(List.of("second", "third"), coupons),
+                "journal/bugs/lazy-load-makes-one-merge-insert-twice.md appears to be fixed");
     }
 }

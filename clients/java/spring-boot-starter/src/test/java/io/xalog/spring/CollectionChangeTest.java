@@ -76,6 +76,9 @@ class CollectionChangeTest extends DatabaseFixture {
         @ElementCollection
         @CollectionTable(name = "stops")
         Set<String> stops;
+        @ElementCollection
+        @CollectionTable(name = "notes")
+        List<String> notes;
     }
 
     @Entity(name = "Item")
@@ -111,12 +114,13 @@ class CollectionChangeTest extends DatabaseFixture {
     @BeforeEach
     void resetTables() {
         plainTemplate.execute("""
-                DROP TABLE IF EXISTS carts, items, coupons, fees, stops;
+                DROP TABLE IF EXISTS carts, items, coupons, fees, stops, notes;
                 CREATE TABLE carts (id int, city text, gift_id int);
                 CREATE TABLE items (id serial, cart_id int);
                 CREATE TABLE coupons (cart_id int, coupons text);
                 CREATE TABLE fees (cart_id int, amount int);
                 CREATE TABLE stops (cart_id int, stops text);
+                CREATE TABLE notes (cart_id int, notes text);
                 INSERT INTO carts VALUES (1, 'Oslo');
                 INSERT INTO items (cart_id) VALUES (1);
                 INSERT INTO coupons VALUES (1, 'first'), (1, 'second');
@@ -273,5 +277,25 @@ class CollectionChangeTest extends DatabaseFixture {
         List<String> coupons = plainTemplate.queryForList("SELECT coupons FROM coupons ORDER BY 1", String.class);
         assertThrows(AssertionError.class, () -> assertEquals(List.of("second", "third"), coupons),
                 "journal/bugs/lazy-load-makes-one-merge-insert-twice.md appears to be fixed");
+    }
+
+    private static void addNote(Request request, String note) {
+        request.getCurrentManager().find(Cart.class, 1).delivery.notes.add(note);
+    }
+
+    @Test
+    void knownBugOuterFlushKeepsAnInnerBookingsElementOfAnEmbeddedList() throws Throwable {
+        runCartRequest((request, cart) -> {
+            request.createTemplate().executeWithoutResult(status -> addNote(request, "first"));
+            request.createTemplate().executeWithoutResult(status -> {
+                addNote(request, "outer");
+                jpaContext.getBean(XalogNodes.class).getSession("inventory").increment(new byte[] {1}, 1);
+                bookSlot(request, () -> addNote(request, "inner"));
+            });
+        });
+        assertCounters(sailing, 0, 100);
+        List<String> notes = plainTemplate.queryForList("SELECT notes FROM notes ORDER BY 1", String.class);
+        assertThrows(AssertionError.class, () -> assertEquals(List.of("first", "inner", "outer"), notes),
+                "journal/bugs/outer-flush-undoes-embedded-collection.md appears to be fixed");
     }
 }

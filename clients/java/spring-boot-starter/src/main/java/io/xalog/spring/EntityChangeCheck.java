@@ -125,7 +125,7 @@ final class EntityChangeCheck {
 
     private final class TransactionEntities implements TransactionSynchronization {
         private final TransactionEntities parent = suspendedTransaction.get();
-        private final boolean isReadOnly = TransactionSynchronizationManager.isCurrentTransactionReadOnly();
+        private final boolean isReadOnly;
         /** The EntityManagers that precede the transaction, with the entities that its rollback would detach. */
         private final Map<EntityManagerHolder, Supplier<List<EntityState>>> initialStates = new HashMap<>();
         private final List<SuspendedManager> suspendedManagers = new ArrayList<>();
@@ -134,6 +134,8 @@ final class EntityChangeCheck {
         /** They update the baselines of the changes that the transaction saves. */
         private final List<Runnable> commitActions = new ArrayList<>();
         private List<EntityManagerHolder> holdersAtSuspension = List.of();
+        /** Spring unbinds and closes the transaction's own EntityManagers before later hooks, and before the flush. */
+        private List<EntityManagerHolder> holdersAtCompletion = List.of();
         private boolean hasXalogBranch;
         private boolean isCompleting;
         /** Spring's beforeCompletion hooks precede the flush, and its afterCommit hooks follow it. */
@@ -144,6 +146,8 @@ final class EntityChangeCheck {
         private String supersededChange;
 
         TransactionEntities(TransactionExecution execution) {
+            // In a transaction that JTA began, Spring's flag belongs to a participant, or to an earlier scope.
+            isReadOnly = execution != null && TransactionSynchronizationManager.isCurrentTransactionReadOnly();
             for (EntityManagerHolder holder : BoundEntityManagers.listHolders(unitCheck)) {
                 PersistenceContext context = EntityState.getContext(holder.getEntityManager());
                 context.completeDelayedRollback();
@@ -254,7 +258,9 @@ final class EntityChangeCheck {
 
         @Override
         public void suspend() {
-            holdersAtSuspension = BoundEntityManagers.listHolders(unitCheck);
+            holdersAtSuspension =
+                    Stream.concat(BoundEntityManagers.listHolders(unitCheck).stream(), holdersAtCompletion.stream())
+                            .distinct().toList();
             isSuspendedAfterFlush = isCompleting && !isActiveOnThread();
             suspendedTransaction.set(this);
         }
@@ -275,6 +281,7 @@ final class EntityChangeCheck {
         @Override
         public void beforeCompletion() {
             isCompleting = true;
+            holdersAtCompletion = BoundEntityManagers.listHolders(unitCheck);
             if (TransactionSynchronizationManager.getResourceMap().values().stream()
                     .anyMatch(ConnectionHolder.class::isInstance)) {
                 activity.recordStatement();
@@ -438,19 +445,19 @@ final class EntityChangeCheck {
                     // A lazy load has joined it to this transaction, whose rollback has cleared it.
                     List<EntityState> states = manager.states;
                     DetachedEntities.getInstance(manager.holder).addStates(() -> states);
-                } else if (hasXalogBranch) {
-                    discardChanges(manager);
+                } else if (context != null && hasXalogBranch) {
+                    discardChanges(manager, context);
                 }
             }
         }
 
         /** Keeps a later flush of manager from committing the changes of this failed transaction. */
-        private static void discardChanges(SuspendedManager manager) {
+        private static void discardChanges(SuspendedManager manager, PersistenceContext context) {
             List<EntityState> states = manager.listStates();
             states.stream().filter(EntityState::hasChanged).findFirst().ifPresent(state -> {
                 if (manager.owner != null) {
                     manager.owner.failedChange = state.findChange();
-                } else {
+                } else if (!context.isClosed()) {
                     manager.holder.getEntityManager().clear();
                     DetachedEntities.getInstance(manager.holder).addStates(() -> states);
                 }

@@ -63,6 +63,11 @@ interface EntityState {
             return List.of();
         }
 
+        /** Whether it only waits for the completion of its transaction. */
+        default boolean isClosed() {
+            return false;
+        }
+
         /** Whether it is known to have no entity and no proxy. */
         default boolean isEmpty() {
             return false;
@@ -85,7 +90,7 @@ interface EntityState {
         }
     }
 
-    /** Returns null if manager is closed. Hibernate's isOpen would join it to the thread's transaction. */
+    /** Returns null if manager is closed and will not flush. Hibernate's isOpen would join it to a transaction. */
     static PersistenceContext findOpenContext(EntityManager manager) {
         try {
             PersistenceContext context = getContext(manager);

@@ -44,6 +44,8 @@ import org.hibernate.type.CollectionType;
 import org.hibernate.type.CompositeType;
 import org.hibernate.type.Type;
 import org.hibernate.type.descriptor.java.spi.FormatMapperBasedJavaType;
+import org.springframework.orm.jpa.EntityManagerProxy;
+import org.springframework.util.Assert;
 import org.springframework.util.ObjectUtils;
 
 /** Reads and compares the values of a session's entities. It loads nothing. Requires Hibernate. */
@@ -51,8 +53,18 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
     private static final Set<Class<?>> EXACT_TYPES = Set.of(Boolean.class, Byte.class, Short.class, Integer.class,
             Long.class, BigInteger.class, BigDecimal.class, String.class, UUID.class, LocalDate.class);
 
+    /**
+     * Throws IllegalStateException if manager is closed and will not flush. Hibernate's unwrap is no pure query: in
+     * a closed session that waits for its transaction, it marks the session for rollback, which cancels its flush.
+     */
     static EntityState.PersistenceContext unwrapContext(EntityManager manager) {
-        SessionImplementor session = manager.unwrap(SessionImplementor.class);
+        EntityManager target = manager;
+        while (target instanceof EntityManagerProxy proxy) {
+            target = proxy.getTargetEntityManager();
+        }
+        SessionImplementor session = target instanceof SessionImplementor implementor ? implementor
+                : target.unwrap(SessionImplementor.class);
+        Assert.state(session.isOpenOrWaitingForAutoClose(), "the EntityManager is closed");
         HibernateEvents.installListener(session.getFactory());
         return new HibernateEntities(session);
     }
@@ -70,6 +82,11 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         return value instanceof Map<?, ?> map ? map.values()
                 : value instanceof Collection<?> elements ? elements
                 : ObjectUtils.isArray(value) ? Arrays.asList(ObjectUtils.toObjectArray(value)) : List.of();
+    }
+
+    @Override
+    public boolean isClosed() {
+        return session.isClosed();
     }
 
     @Override

@@ -9,7 +9,9 @@ import io.xalog.spring.JpaConfigurations.Voyage;
 import java.util.concurrent.CompletableFuture;
 import org.hibernate.Hibernate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -139,10 +141,25 @@ class InnerUpdateTest extends EntityFixture {
     }
 
     @Test
-    void knownBugCompletionHookBookingIsKeptWithoutOpenInView() {
-        Request request = new Request(jpaContext, null);
-        assertThrows(AssertionError.class, () -> assertRefused("Voyage.slots", () -> bookWithCompletionHook(request)),
-                "journal/bugs/completion-hook-booking-is-overwritten.md appears to be fixed");
+    void outerFlushDoesNotOverwriteTheBookingOfACompletionHookWithoutOpenInView() {
+        assertRefused("Voyage.slots", () -> bookWithCompletionHook(new Request(jpaContext, null)));
+        assertSlots(1, 1, 0, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void transactionInACompletionHookKeepsTheOuterChange(boolean isOpenInView, boolean isBooking) throws Throwable {
+        ThrowingConsumer<Request> controller = request -> runOuterBooking(request, () -> {
+            request.findVoyage(1).slots++;
+            Runnable update = () -> request.findVoyage(2).slots++;
+            registerCompletionHook(isBooking ? () -> bookSlot(request, update) : () -> commitWork(request, update));
+        });
+        if (isOpenInView) {
+            runJpaRequest(controller);
+        } else {
+            controller.accept(new Request(jpaContext, null));
+        }
+        assertSlots(isBooking ? 1 : 0, 1, 1, 0);
     }
 
     private void mergeAfterConcurrentUpdate(Request request, Object entity, String sql) {

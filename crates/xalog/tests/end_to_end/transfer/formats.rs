@@ -81,6 +81,32 @@ fn a_missing_quote_in_the_header_drops_no_rows() {
 }
 
 #[test]
+fn a_header_that_has_joined_every_row_is_refused() {
+    let (node, flag) = (TestNode::start(), "--value-column=value");
+    for last_row in ["c,pipe 12\",pump\n", "12\",z,pump\n,,\n"] {
+        import_file(&node, format!("key,value,\"note\na,x,valve\n{last_row}"), &[flag])
+            .assert_failure(2, "the header in row 1 has a name of several lines");
+    }
+    import_file(&node, "key,value,note\n", &[flag]).assert_success();
+    import_file(&node, "key,value,\"note\n(short)\"\n", &[flag, "--format=multiline-csv"]).assert_success();
+    assert!(scan_rows(&node).is_empty());
+}
+
+#[test]
+fn a_title_that_hides_a_header_and_its_rows_is_refused() {
+    let node = TestNode::start();
+    for (title, row_number) in
+        [("\"Parts, May\nkey,value\na,x\nb,pipe 12\"", 1), ("Parts\nkey;value\na;x", 2)]
+    {
+        import_file(&node, format!("{title}\nkey,value\nc,z\n"), &[])
+            .assert_failure(2, &format!("the title in row {row_number}: it has the header"));
+    }
+    assert!(scan_rows(&node).is_empty());
+    import_file(&node, "\"Parts, May\nby key, with value\"\nkey,value\nc,z\n", &[]).assert_success();
+    assert_eq!(scan_rows(&node), [r#"{"key":"c","value":"z"}"#]);
+}
+
+#[test]
 fn null_of_a_bytea_column_is_refused() {
     let node = TestNode::start();
     for (header, flags) in [("key,value", &["--value-type=hex"][..]), ("key,value_hex", &[])] {

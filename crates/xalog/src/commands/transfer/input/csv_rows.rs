@@ -248,6 +248,18 @@ impl Header {
     }
 }
 
+/// A title that lacks its closing quote, or a file with another delimiter, may hide a header and its rows.
+fn check_title(record: &ByteRecord, arguments: &InputArguments) -> Result<(), String> {
+    let mut lines = record.iter().flat_map(|field| field.split(is_line_end));
+    match lines.find(|line| find_header(line, arguments).is_ok()) {
+        Some(line) => Err(format!(
+            "it has the header {}, whose rows would be skipped; add a missing quote, or import each file by itself",
+            quote_bytes(line)
+        )),
+        None => Ok(()),
+    }
+}
+
 /// `sample` is a prefix of `text`.
 pub fn read_rows(
     text: impl Read,
@@ -260,10 +272,14 @@ pub fn read_rows(
         (RecordReader::new(text, header.delimiter), Record::default(), 0);
     // The number of the first row with an empty value without quotes.
     let mut null_row = None;
-    let mut total_row = None;
+    let (mut total_row, mut has_row) = (None, false);
     let is_hex = header.value.is_hex || matches!(arguments.value_type, Some(ValueType::Hex));
     while let Some(quoting) = reader.read_record(&mut record)? {
         row_number += 1;
+        if quoting.is_ok() && row_number < header.row_number {
+            check_title(&record.fields, arguments)
+                .map_err(|reason| create_syntax_error(format!("the title in row {row_number}: {reason}")))?;
+        }
         if quoting.is_ok() && row_number == header.row_number {
             header
                 .check_no_joined_rows(&record.fields, arguments)
@@ -273,7 +289,7 @@ pub fn read_rows(
             continue;
         }
         let row = quoting.and_then(|()| header.parse_row(&record, arguments));
-        total_row = None;
+        (total_row, has_row) = (None, true);
         if let Ok(Row { key, .. }) = &row {
             if record.fields[header.value.index].is_empty()
                 && (is_hex || arguments.value_type.is_none())
@@ -287,6 +303,17 @@ pub fn read_rows(
             }
         }
         visit_row(("row", row_number), row)?;
+    }
+    // A stray quote before a row's last column adds fields to the header, so only a later row would reveal it.
+    if !has_row
+        && !matches!(arguments.format, Some(Format::MultilineCsv))
+        && header.names.as_slice().iter().any(is_line_end)
+    {
+        return Err(create_syntax_error(format!(
+            "the header in row {} has a name of several lines, which may be rows after a missing quote; add that quote, \
+             or pass --format multiline-csv if the file has no rows",
+            header.row_number
+        )));
     }
     let reason = "the last row looks like a spreadsheet's total: delete it, or quote its key to store it";
     total_row.map_or(Ok(()), |row_number| visit_row(("row", row_number), Err(reason.into())))?;

@@ -13,7 +13,7 @@ Only subjects mean the same on every store, and the manual of 0.3.0 already asks
 | Equal lists | Different names, a rename, and any later move or revocation |
 | Each the other owner's entry | Different names, with further subjects on one store |
 | One name, and one has the other owner's entry | A subject that was added or removed between the two |
-| One name, and each an entry that the other owner matches | Different entries for the same certificates |
+| Each an entry that the other owner matches, and one name or no earlier application that does | Different entries for the same certificates |
 
 A node also joins them if its current rules do. Names and `write` lists still tell a store which of its own applications succeeds a revoked subject.
 
@@ -27,6 +27,6 @@ A node also joins them if its current rules do. Names and `write` lists still te
 
 ## Cost
 
-- A vote has 18 more bytes, and 8 for each entry up to 16. A longer list is represented by its 16 lowest checksums.
+- A vote has 18 more bytes, and 8 for each entry up to 16. A longer list is represented by its 16 lowest checksums. [The entries of earlier applications](bugs/different-entries-separate-one-application.md) add up to 138 bytes.
 - Two stores that list no common subject for an application look exactly like two stores with different applications of one name. Their bookings now wait for their manager or an operator. If a resolver is waiting, listing both subjects on both stores lets it finish.
 - The same holds if one edit replaces a subject, and a dead process has voted on one store while only its successor has claimed the series on the other.

@@ -186,11 +186,29 @@ mod tests {
         assert!(!is_same_under_rules([rules, NAME_RULES]));
     }
 
+    /// [`is_same_under_rules`] if the first store has `earlier_names` before an application "b" with the unit "a".
+    fn is_same_after_earlier_entries(earlier_names: impl IntoIterator<Item = String>) -> bool {
+        let format_application = |name| format!("{{ name = '{name}', subjects = [{{ CN = '{name}' }}] }}, ");
+        let earlier_rules: String = earlier_names.into_iter().map(format_application).collect();
+        is_same_under_rules([&(earlier_rules + "{ name = 'b', subjects = [{ OU = 'a' }] }"), NAME_RULES])
+    }
+
+    #[test]
+    fn different_entries_under_different_names_are_one_application() {
+        for count in [0, 16] {
+            assert!(is_same_after_earlier_entries((0..count).map(|index| format!("c{index}"))));
+        }
+        for count in [0, 15, 16, 100] {
+            let names = (0..count).map(|index| format!("c{index}"));
+            assert!(!is_same_after_earlier_entries(names.chain(["a2".into()])));
+        }
+    }
+
     /// An open bug: see `journal/bugs/different-entries-separate-one-application.md`.
     #[test]
     #[should_panic(expected = "different entries have separated one application")]
-    fn different_entries_under_different_names_are_one_application() {
-        let is_same = is_same_under_rules(["{ name = 'b', subjects = [{ OU = 'a' }] }", NAME_RULES]);
+    fn different_entries_under_different_names_are_one_application_after_many_earlier_entries() {
+        let is_same = is_same_after_earlier_entries((0..17).map(|index| format!("c{index}")));
         assert!(is_same, "different entries have separated one application");
     }
 

@@ -144,6 +144,7 @@ pub(crate) struct Application {
     subjects: Vec<Subject>,
     /// See [`ApplicationIdentity`].
     subject_checksums: Vec<u32>,
+    earlier_checksums: Option<Vec<u32>>,
     /// Includes `write`.
     pub read: Grant,
     pub write: Grant,
@@ -161,6 +162,8 @@ impl Application {
             subject_checksums: self.subject_checksums.clone(),
             owner_checksum: pattern.unwrap_or(owner).compute_checksum(),
             matching_checksums: owner.list_matching_checksums(),
+            earlier_checksums: self.earlier_checksums.clone().unwrap_or_default(),
+            has_earlier_checksums: self.earlier_checksums.is_some(),
         }
     }
 }
@@ -223,7 +226,12 @@ impl RuleSet {
                 }
             }
             let checksums = subjects.iter().map(|subject| subject.get_ref().0.compute_checksum());
+            let earlier_subjects = rules.applications.iter().flat_map(|earlier| &earlier.subjects);
+            let earlier_checksums =
+                (earlier_subjects.clone().nth(ApplicationIdentity::MAX_SUBJECT_CHECKSUM_COUNT).is_none())
+                    .then(|| earlier_subjects.map(Subject::compute_checksum).collect());
             rules.applications.push(Application {
+                earlier_checksums,
                 name: name.into_inner(),
                 subject_checksums: checksums
                     .sorted()

@@ -14,8 +14,8 @@ const APPLICATION_NAME_LABEL: &str = "application";
 /// `owner_checksum` and then `subject_checksums` of an [`ApplicationIdentity`], in hexadecimal.
 const SUBJECT_CHECKSUMS_LABEL: &str = "subjects";
 const WRITE_CHECKSUM_LABEL: &str = "write";
-/// Every subset of a subject with one attribute of each name.
-const MAX_MATCHING_CHECKSUM_COUNT: usize = (1 << ATTRIBUTE_NAMES.len()) - 1;
+/// `earlier_checksums` of an [`ApplicationIdentity`] that has them, in hexadecimal.
+const EARLIER_CHECKSUMS_LABEL: &str = "earlier";
 const MAX_LABEL_LENGTH: usize = 256;
 /// A certificate with this attribute has a role, so no application has this subject.
 const ROLE_ATTRIBUTE: (&str, &str) = ("OU", "xalog-operator");
@@ -25,6 +25,10 @@ const ROLE_ATTRIBUTE: (&str, &str) = ("OU", "xalog-operator");
 /// As the owner of a branch or a series, it may also have labels, which describe its application at that time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Subject(Vec<(String, String)>);
+
+fn encode_checksums(checksums: impl IntoIterator<Item = u32>) -> String {
+    hex::encode(checksums.into_iter().flat_map(u32::to_be_bytes).collect_vec())
+}
 
 impl Subject {
     /// An overlong subject becomes the empty one, which matches no rule.
@@ -57,30 +61,45 @@ impl Subject {
     pub(crate) fn with_labels(mut self, identity: ApplicationIdentity, write_checksum: Option<&str>) -> Self {
         let ApplicationIdentity { name, subject_checksums, owner_checksum, .. } = identity;
         if name.len() <= MAX_LABEL_LENGTH {
-            let checksums = [owner_checksum].into_iter().chain(subject_checksums).flat_map(u32::to_be_bytes);
+            let checksums = [owner_checksum].into_iter().chain(subject_checksums);
             self.0.push((APPLICATION_NAME_LABEL.into(), name));
-            self.0.push((SUBJECT_CHECKSUMS_LABEL.into(), hex::encode(checksums.collect_vec())));
+            self.0.push((SUBJECT_CHECKSUMS_LABEL.into(), encode_checksums(checksums)));
             self.0.extend(write_checksum.map(|checksum| (WRITE_CHECKSUM_LABEL.into(), checksum.into())));
+            if identity.has_earlier_checksums {
+                self.0.push((EARLIER_CHECKSUMS_LABEL.into(), encode_checksums(identity.earlier_checksums)));
+            }
         }
         self
     }
 
     /// Returns `None` for a subject without labels.
     pub fn decode_application(&self) -> Option<ApplicationIdentity> {
-        let bytes = hex::decode(self.find_label(SUBJECT_CHECKSUMS_LABEL)?).ok()?;
-        let mut checksums = bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes);
+        let mut checksums = self.decode_checksums(SUBJECT_CHECKSUMS_LABEL)?.into_iter();
+        let earlier_checksums = self.decode_checksums(EARLIER_CHECKSUMS_LABEL);
         let (name, owner_checksum) = (self.get_application_name()?.into(), checksums.next()?);
         Some(ApplicationIdentity {
             name,
             owner_checksum,
             subject_checksums: checksums.take(ApplicationIdentity::MAX_SUBJECT_CHECKSUM_COUNT).collect(),
             matching_checksums: self.list_matching_checksums(),
+            has_earlier_checksums: earlier_checksums.is_some(),
+            earlier_checksums: earlier_checksums.unwrap_or_default(),
         })
+    }
+
+    fn decode_checksums(&self, label: &str) -> Option<Vec<u32>> {
+        let bytes = hex::decode(self.find_label(label)?).ok()?;
+        Some(bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect())
     }
 
     /// Those of the entries that this subject would match, the shortest first.
     pub(crate) fn list_matching_checksums(&self) -> Vec<u32> {
-        let patterns = self.list_attributes().cloned().powerset().skip(1).take(MAX_MATCHING_CHECKSUM_COUNT);
+        let patterns = self
+            .list_attributes()
+            .cloned()
+            .powerset()
+            .skip(1)
+            .take(ApplicationIdentity::MAX_MATCHING_CHECKSUM_COUNT);
         patterns.map(|attributes| Self(attributes).compute_checksum()).collect()
     }
 

@@ -6,7 +6,7 @@ use clap::{ArgMatches, Args, FromArgMatches, parser::ValueSource};
 use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address, split_endpoint};
-use xalog_proto::{NodeState, NodeStatus};
+use xalog_proto::{NodeState, NodeStatus, RestorePhase};
 
 use super::{fleet_backup::check_restored_cuts, members::require_one_address};
 use crate::{
@@ -31,6 +31,9 @@ pub struct Arguments {
     /// Let a restored fleet vote although this store is lost or not from its cut, which splits its transactions
     #[arg(long, value_name = "HEX", value_delimiter = ',', value_parser = parse_store_id)]
     waive_store: Vec<[u8; 16]>,
+    /// Exit with 0 only if the stores serve this cut, which `restore` prints, and have not voted since
+    #[arg(long, value_name = "CUT", conflicts_with = "safe_to_stop")]
+    restored_cut: Option<String>,
     /// Exit with 0 only if the group would keep serving without the one member at --endpoint
     #[arg(long, conflicts_with = "json")]
     safe_to_stop: bool,
@@ -235,6 +238,26 @@ fn check_member_timelines(nodes: &[(&str, &NodeStatus)]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Detects an ignored restore whose members are down, which [`check_member_timelines`] cannot. The fleet check compares
+/// the cut's other stores. A store that has voted may serve an earlier restore of the same cut.
+fn check_expected_cut(nodes: &[(&str, &NodeStatus)], cut_id: &str) -> anyhow::Result<()> {
+    let timelines = nodes.iter().filter_map(|(endpoint, status)| Some((endpoint, status.timeline.as_ref()?)));
+    let stores = Vec::from_iter(
+        timelines.filter(|(_, status)| status.ancestry.last().is_some_and(|own| own.cut_id == cut_id)),
+    );
+    let reason = match stores.iter().find(|(_, status)| status.phase() == RestorePhase::Voted) {
+        Some((endpoint, _)) => {
+            format!("{endpoint} has voted since a restore of it, which may be an earlier one")
+        }
+        None if stores.is_empty() => "no listed store serves it".into(),
+        None => return Ok(()),
+    };
+    Err(ExitStatus::Refused.with_message(format!(
+        "--restored-cut {cut_id}: {reason}; start each group's restored member, and the others on empty directories, \
+         before any application"
+    )))
+}
+
 /// [`check_member_timelines`] for the members of `endpoint` that answer. Returns the address of one that does not.
 pub(super) async fn check_group_timelines(
     endpoint: &str,
@@ -390,7 +413,7 @@ async fn refresh_unconfirmed_statuses(
 }
 
 pub async fn run(
-    Arguments { precedence, mut endpoints, waive_store, safe_to_stop, json, connection }: Arguments,
+    Arguments { precedence, mut endpoints, waive_store, restored_cut, safe_to_stop, json, connection }: Arguments,
 ) -> anyhow::Result<()> {
     if safe_to_stop {
         return check_safe_to_stop(&connection).await;
@@ -434,6 +457,7 @@ pub async fn run(
     let check = async {
         check_unique_stores(&endpoints, &results)?;
         check_member_timelines(&nodes)?;
+        restored_cut.as_ref().map_or(Ok(()), |cut_id| check_expected_cut(&nodes, cut_id))?;
         check_restored_cuts(nodes.into_iter(), unchecked_endpoint, &waive_store, &options).await
     }
     .await;

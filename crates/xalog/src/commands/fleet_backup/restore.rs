@@ -161,13 +161,14 @@ fn print_summary(
         let stores = rows.map(|[endpoint, store_id, path]| json!({ "endpoint": endpoint, "store_id": store_id, "data_directory": path }));
         let stores = Value::from_iter(stores);
         return Ok(print_line(
-            json!({ "cut_time": cut_time, "stores": stores, "in_doubt_transactions": transactions }),
+            json!({ "cut": manifest.compute_cut_name(), "cut_time": cut_time, "stores": stores, "in_doubt_transactions": transactions }),
         )?);
     }
     print_table(["ENDPOINT", "STORE_ID", "DATA_DIRECTORY"], &rows.collect::<Vec<_>>())?;
     print_line(format_args!("Restored to {cut_time}. {}", describe_decisions(manifest)))?;
     eprintln!(
-        "note: this is cut {}; its stores refuse votes and commits until `xalog status --endpoints` has passed for all of them",
+        "note: this is cut {0}; its stores refuse votes and commits until `xalog status --endpoints` has passed for all of \
+         them, to which add --restored-cut {0}",
         manifest.compute_cut_name()
     );
     // No decision log knows a rehearsal's stores.

@@ -816,6 +816,31 @@ async fn status_fails_while_a_group_serves_without_the_restore_of_one_member() {
 }
 
 #[tokio::test]
+async fn status_with_the_cut_fails_while_the_restored_member_of_a_group_is_down() {
+    let mut group = TestGroup::start().await;
+    let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+    let endpoints_flag = format!("--endpoints={}", group.get_endpoint());
+    run_xalog(&["backup", &backup_flag, &endpoints_flag, LONG_HOLD_FLAG]).assert_success();
+    let store_flag = format!("--store-id={}", group.members[0].read_store_id().unwrap());
+    let flags = [&backup_flag, &store_flag, "--accept-data-loss"];
+    let copy_flag = format!("--data-directory={}", group.directory.path().join("copy").display());
+    let summary = run_xalog(&[&["restore", "--json", &copy_flag], &flags[..]].concat()).parse_json();
+    let cut_flag = format!("--restored-cut={}", summary["cut"].as_str().unwrap());
+    let check_group = || run_xalog(&["status", &endpoints_flag, &cut_flag]);
+    // In the second iteration, the other members serve an earlier restore of the same cut.
+    for expected_message in ["no listed store serves it", "has voted since a restore of it"] {
+        try_put(&group.connect_to_leader().await, "discarded", "").await.unwrap();
+        group.wait_until_redundant().await;
+        group.ensure_leader(1).await;
+        restore_member(&mut group, 0, &flags);
+        check_group().assert_failure(4, expected_message);
+        restore_group(&mut group, &flags[..2]).await;
+        check_group().assert_success();
+        assert_eq!(try_get(&group.create_client(), "discarded").await.unwrap(), None);
+    }
+}
+
+#[tokio::test]
 async fn commands_of_format_3_cannot_decode_the_status_of_a_store_with_an_accepted_loss() {
     use prost::Message;
 

@@ -25,12 +25,16 @@ impl<'a> Procedure<'a> {
         Self { blocks, directory: archive.directory.path(), variables }
     }
 
-    fn run_block(&self, block: &str) {
+    /// Returns the standard error.
+    fn run_block(&self, block: &str) -> String {
         let mut command = Command::new("timeout");
         command
             .args([&LONG_TIMEOUT.as_secs().to_string(), "bash", "-euc", block])
             .current_dir(self.directory);
-        CommandResult::from(command.env_clear().envs(&self.variables).output().unwrap()).assert_success();
+        let result = CommandResult::from(command.env_clear().envs(&self.variables).output().unwrap());
+        let stderr = result.stderr.clone();
+        result.assert_success();
+        stderr
     }
 
     fn run_next_block(&mut self) {
@@ -116,7 +120,9 @@ async fn a_fleet_is_replaced_and_its_coordinator_and_archiver_continue() {
         procedure
             .variables
             .insert("XALOG_DATA_DIRECTORY", group.members[1].data_directory.display().to_string());
-        procedure.run_block(restore_block);
+        let notes = procedure.run_block(restore_block);
+        let cut = notes.split_once("--restored-cut ").unwrap().1.lines().next().unwrap();
+        procedure.variables.insert("CUT", cut.into());
     }
     groups.iter_mut().for_each(TestGroup::restart_members);
     (0..2).for_each(|_| procedure.run_next_block());

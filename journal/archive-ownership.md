@@ -27,4 +27,4 @@ That list, and a flag for the fleet check, follow the round's other fields in it
 
 ## What no archiver can tell
 
-A clone of a store's disk has the archived position until either side writes. An archiver at another address [asks the archived one](bugs/idle-clone-is-archived.md). If that does not answer, it [waits for a write](bugs/clone-of-unreachable-store-is-archived.md). After one, whichever is archived first counts. [That bug is open](bugs/written-clone-is-archived.md).
+A clone of a store's disk has the archived position until either side writes. An archiver at another address [asks the archived one](bugs/idle-clone-is-archived.md). If that does not answer, it [needs a flag](bugs/clone-of-unreachable-store-is-archived.md). At the same address, whichever is archived first counts. [That bug is open](bugs/written-clone-is-archived.md).

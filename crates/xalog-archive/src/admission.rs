@@ -10,7 +10,7 @@ use xalog_client::split_endpoint;
 use xalog_log::{HistoryPosition, StoreId};
 
 use crate::{
-    ArchiveError, ArchiverOptions, MAX_POINT_DISTANCE_MS, Result, Round, StoreEntry,
+    ArchiveError, ArchiverOptions, CutStart, MAX_POINT_DISTANCE_MS, Result, Round, StoreEntry,
     store_source::{EndpointChange, StoreSource},
 };
 
@@ -60,7 +60,7 @@ fn is_store_proven(sources: &[StoreSource], store: &StoreEntry) -> bool {
     })
 }
 
-/// Whether this process has reached the archived history of every store. Only then may it add a store, or prune.
+/// Whether this process has reached the archived history of every store. Only then may it add a store.
 pub(crate) fn is_whole_fleet_proven(
     options: &ArchiverOptions,
     previous: &Round,
@@ -103,6 +103,33 @@ impl AdmissionRules<'_> {
         format!("--accept-history-change {}", self.previous.get_last_complete_number())
     }
 
+    /// Whether each store has its archived history or is admitted as its replacement. This permits pruning before a round
+    /// records the replacement, which a full volume prevents. No other archiver can write a round there either, so a
+    /// takeover alone does not exclude a copy of the whole fleet.
+    pub fn is_replaced_fleet_proven(
+        &self,
+        sources: &[StoreSource],
+        positions: &[Option<(StoreId, CutStart)>],
+        admissions: &[Admission],
+    ) -> bool {
+        let starts_chain = |store: &StoreEntry| {
+            positions.iter().flatten().zip(admissions).any(|((store_id, _), admission)| {
+                *store_id == store.store_id && matches!(admission, Admission::StartsChain)
+            })
+        };
+        (is_any_store_proven(self.previous, sources) || self.is_change_accepted())
+            && list_enrolled_stores(self.options, self.previous)
+                .all(|store| is_store_proven(sources, store) || starts_chain(store))
+    }
+
+    pub fn describe_unproven_fleet(&self) -> ArchiveError {
+        ArchiveError::Store(format!(
+            "every archived store must first answer, or be in --retire-store; if a restore or `xalog accept-data-loss` \
+             has replaced all of them, stop the other archivers, and pass {}",
+            self.format_flag()
+        ))
+    }
+
     /// `reason` says which archived position the store lacks.
     pub fn describe_lost_records(&self, reason: &str) -> ArchiveError {
         ArchiveError::Store(format!(
@@ -126,7 +153,7 @@ impl AdmissionRules<'_> {
     fn describe_unproven_move(&self, source: &StoreSource, store: &StoreEntry) -> ArchiveError {
         ArchiveError::Store(format!(
             "{} may serve a clone of its disk, because the last archived endpoint {:?} does not answer; no later time \
-             is restorable until the store logs a write, or the archiver has {}",
+             is restorable until that answers. If the store has moved, stop the other archivers, and pass {}",
             source.endpoint,
             store.endpoint,
             self.format_flag()
@@ -155,14 +182,11 @@ impl AdmissionRules<'_> {
         }
         // A clone of a disk has the archived position too. A store that has moved has left its archived endpoint.
         if !self.is_change_accepted() && !has_common_address(&store.endpoint, &source.endpoint) {
-            match source.compare_endpoints(store, position).await {
+            match source.compare_endpoints(store).await {
                 Ok(EndpointChange::Moved) => {}
                 Ok(EndpointChange::Copied) => return Err(self.describe_second_copy(source, store)),
                 Ok(EndpointChange::Unproven) => {
                     return Ok(Admission::Deferred(self.describe_unproven_move(source, store)));
-                }
-                Err(ArchiveError::Diverged(reason)) => {
-                    return Ok(Admission::Deferred(self.describe_lost_records(&reason)));
                 }
                 Err(error) => return Ok(Admission::Deferred(error)),
             }

@@ -47,7 +47,9 @@ struct BaseReader {
 impl Peer for BaseReader {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
         let Request::ReadFile { name, offset, length } = call.request else {
-            unreachable!("a transfer only reads the files of its source")
+            // A repeated restore asks for single batches, and reports those that stay damaged.
+            let error = ReplicationError::Refused("a base serves only its files".into());
+            return Box::pin(std::future::ready(Err(error)));
         };
         let (archive, base, file_index) = (self.archive.clone(), self.base, self.file_indexes[&name]);
         let part_error = self.part_error.clone();

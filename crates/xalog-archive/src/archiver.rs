@@ -242,6 +242,11 @@ impl Archiver<'_> {
             || is_any_store_proven(rules.previous, &self.sources)
             || admissions.iter().any(|admission| matches!(admission, Admission::StartsChain));
         if is_owner && !admissions.iter().any(|admission| matches!(admission, Admission::AwaitsTakeover)) {
+            if rules.is_replaced_fleet_proven(&self.sources, positions, &admissions) {
+                self.may_prune.send_replace(true);
+            } else if self.round_watch.is_storage_full && !*self.may_prune.borrow() {
+                self.report_error("cannot prune the full archive".into(), &rules.describe_unproven_fleet());
+            }
             return Ok(Some(admissions));
         }
         self.metrics.lagging_stores.set(positions.len() as i64);
@@ -293,6 +298,13 @@ impl Archiver<'_> {
                 report_gap(self.metrics, store.store_id, &format!("round {} is damaged", number - 1));
                 (store.chain_round_number, store.base) = (number, None);
             }
+        }
+        if number != previous.number + 1 && stores.is_empty() {
+            self.metrics.gaps.inc();
+            tracing::error!(
+                number,
+                "the archive has a gap, because no earlier intact round lists its stores"
+            );
         }
         let mut round = Round { number, id: rand::random(), stores, ..Round::default() };
         let elapsed =

@@ -6,7 +6,6 @@ use std::{ops::RangeInclusive, pin::pin};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use xalog_engine::{offline::is_new_row_write, records::decode_record};
 use xalog_log::{
     Batch, Location, LogTip,
     batch::{SegmentTag, padding::restore_padding},
@@ -66,18 +65,6 @@ impl Chunk {
         Ok(())
     }
 
-    /// Whether a client has written a row in `incarnation`.
-    pub(crate) fn has_row_write(&self, incarnation: u64) -> Result<bool> {
-        for batch in self.list_batches().filter(|batch| batch.header.incarnation == incarnation) {
-            for record in batch.parse_records() {
-                if is_new_row_write(&decode_record(&record?)?) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
     /// With their padding.
     pub(crate) fn get_length(&self) -> u64 {
         self.bytes.len() as u64
@@ -94,11 +81,11 @@ impl Chunk {
     }
 }
 
-pub(crate) fn encode_chunk(first_batch: Location, unpadded_batches: &[u8]) -> Bytes {
+fn encode_chunk(first_batch: Location, unpadded_batches: &[u8]) -> Bytes {
     [&encode_value(&first_batch), unpadded_batches].concat().into()
 }
 
-pub(crate) async fn decode_chunk(path: Path, salt: u64, body: Bytes) -> Result<Chunk> {
+async fn decode_chunk(path: Path, salt: u64, body: Bytes) -> Result<Chunk> {
     let error = ArchiveError::from_damage(&path, "has an invalid batch");
     let chunk = tokio::task::spawn_blocking(move || Chunk::decode(path, salt, &body)).await;
     chunk.expect("the job is not cancelled").ok_or(error)

@@ -92,9 +92,13 @@ impl Archive {
 
     /// Removes the missing objects that pruning may have deleted from `damage`, which has their round numbers. Only an
     /// object of a round that `precedes_point` rejects costs a search.
+    ///
+    /// After each of `last_base_round_numbers`, a gap or a retirement has left a store without a base. Pruning may have
+    /// used that round, whose superseded objects are no subset of a later one's.
     pub(crate) async fn remove_superseded_damage(
         &self,
         damage: &mut Vec<(u64, ArchiveError)>,
+        last_base_round_numbers: &[u64],
         precedes_point: impl Fn(u64) -> bool,
     ) -> Result<()> {
         let (numbers, mut outage_numbers, mut stores) = (self.find_round_numbers().await?, 0..0, Vec::new());
@@ -110,6 +114,13 @@ impl Archive {
                         self.find_last_round(numbers.clone(), has_no_later_point).await?.unwrap_or_default();
                     outage_numbers = get_point_number(&round)..round.number + 1;
                     stores = self.list_superseded_objects(&round).await?;
+                    for number in
+                        last_base_round_numbers.iter().filter(|number| outage_numbers.contains(number))
+                    {
+                        if let Ok(round) = catch_damage(self.read_round(*number).await)? {
+                            stores.extend(self.list_superseded_objects(&round).await?);
+                        }
+                    }
                 }
                 if stores.iter().any(|objects| objects.contains_object(number, object)) {
                     continue;

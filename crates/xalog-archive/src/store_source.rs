@@ -8,11 +8,8 @@ use xalog_log::{HistoryPosition, Location, SegmentId, StoreId};
 use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatchesResponse, TimelineStatus};
 
 use crate::{
-    Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry,
-    admission::Takeover,
-    chunk::{decode_chunk, encode_chunk},
-    error::catch_damage,
-    planner::may_have_heuristic_commit,
+    Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, admission::Takeover,
+    error::catch_damage, planner::may_have_heuristic_commit,
 };
 
 /// How long a round waits for a store's position. It covers a failover.
@@ -23,11 +20,11 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why a store answers at another endpoint than its archived one.
 pub(crate) enum EndpointChange {
-    /// Both name one node, or the archived one is silent, and the store has logged a row's write since its start or election.
+    /// Both name one node, or the archived one is silent, and this process has logged the archived position or the base's end.
     Moved,
     /// Both serve, as two copies.
     Copied,
-    /// The archived endpoint is silent, and the store has only been read, as a clone of its disk would be.
+    /// The archived endpoint is silent, and the store has started since, as a clone of its disk would have.
     Unproven,
 }
 
@@ -45,8 +42,6 @@ pub(crate) struct StoreSource {
     pub has_heuristic_commit: bool,
     /// The round that is being built copies nothing of this store.
     pub skips_copy: bool,
-    /// Where [`Self::has_row_write`] continues.
-    write_search_cursor: Option<(HistoryPosition, Location)>,
     options: ClientOptions,
     /// With the address of the leader that it calls.
     admin_client: Option<(String, AdminClient)>,
@@ -87,7 +82,6 @@ impl StoreSource {
             takeover: None,
             has_heuristic_commit: false,
             skips_copy: false,
-            write_search_cursor: None,
             options: options.clone(),
             admin_client: None,
         })
@@ -133,43 +127,8 @@ impl StoreSource {
         status.ok_or_else(create_error)
     }
 
-    /// Whether the log between `store` and `position` has a row's write in the incarnation of `position`. A read-only
-    /// transaction and a resolver's decision log records too. A call reads for at most [`COPY_TIMEOUT`].
-    async fn has_row_write(&mut self, store: &StoreEntry, position: HistoryPosition) -> Result<bool> {
-        let deadline = Instant::now() + COPY_TIMEOUT;
-        let mut cursor = self.write_search_cursor.take().unwrap_or((store.position, store.next_batch));
-        while cursor.0.sequence < position.sequence && Instant::now() < deadline {
-            let response = match self.read_batches(cursor, position.sequence).await {
-                // The history has expired, so only later writes can count.
-                Err(ArchiveError::Gap(_)) => {
-                    cursor = parse_cursor(self.get_log_end(true).await?.cursor)?;
-                    break;
-                }
-                result => result?,
-            };
-            if response.batches.is_empty() {
-                break;
-            }
-            let body = encode_chunk(cursor.1, &response.batches);
-            if decode_chunk(self.endpoint.as_str().into(), store.salt, body)
-                .await?
-                .has_row_write(position.incarnation)?
-            {
-                return Ok(true);
-            }
-            cursor = parse_cursor(response.cursor)?;
-        }
-        self.write_search_cursor = Some(cursor);
-        Ok(false)
-    }
-
-    /// Compares this store, which is at `position`, with what the endpoint of `store` serves. Each start or election has its
-    /// own incarnation.
-    pub async fn compare_endpoints(
-        &mut self,
-        store: &StoreEntry,
-        position: HistoryPosition,
-    ) -> Result<EndpointChange> {
+    /// Compares this store with what the endpoint of `store` serves. Each start or election has its own incarnation.
+    pub async fn compare_endpoints(&self, store: &StoreEntry) -> Result<EndpointChange> {
         let read_incarnation = async |endpoint: &str| {
             let expected_store_id = self.store_id.map(|store_id| store_id.0.into());
             let client =
@@ -177,16 +136,15 @@ impl StoreSource {
             let response = timeout(POSITION_TIMEOUT, client.get_store_info(Default::default())).await;
             Some(response.ok()?.ok()?.point?.incarnation)
         };
+        // The position has the incarnation of its last record, so only the base shows that of an empty store.
+        let is_archived = |incarnation| {
+            incarnation == store.position.incarnation
+                || store.base.is_some_and(|base| base.tip.incarnation == incarnation)
+        };
         let own_incarnation = read_incarnation(&self.endpoint).await;
         match read_incarnation(&store.endpoint).await {
-            // The process that has logged the archived position has only changed its address.
-            None if own_incarnation == Some(store.position.incarnation) => Ok(EndpointChange::Moved),
-            None if own_incarnation == Some(position.incarnation) => {
-                Ok(match self.has_row_write(store, position).await? {
-                    true => EndpointChange::Moved,
-                    false => EndpointChange::Unproven,
-                })
-            }
+            // A process that the archive has seen has only changed its address.
+            None if own_incarnation.is_some_and(is_archived) => Ok(EndpointChange::Moved),
             None => Ok(EndpointChange::Unproven),
             other_incarnation if other_incarnation == own_incarnation => Ok(EndpointChange::Moved),
             _ if own_incarnation.is_some() && read_incarnation(&self.endpoint).await == own_incarnation => {

@@ -290,6 +290,28 @@ async fn pruning_deletes_the_expired_objects_of_an_outage_that_no_point_needs() 
 }
 
 #[tokio::test]
+async fn verification_accepts_a_pruned_outage_that_ends_with_a_gap_or_a_retirement() {
+    for is_retired in [false, true] {
+        // The bases start at rounds 1, 3, 5 and 7. Pruning uses round 8.
+        let archive = create_archive();
+        write_rounds(&archive, ".b.BsBsBsg").await;
+        if is_retired {
+            let round = Round { stores: Vec::new(), ..archive.read_round(10).await.unwrap() };
+            archive.objects.delete(&get_round_path(10)).await.unwrap();
+            archive.create_round(&round).await.unwrap();
+        }
+        archive.prune_objects(2000).await.unwrap();
+        assert!(archive.read_file_set(create_base(5)).await.is_err());
+        let report = archive.verify_objects(|_, _| ()).await.unwrap();
+        assert!(report.damage.is_empty(), "{:?}", report.damage);
+        assert_eq!(report.restorable_times, [2000..=3000]);
+
+        archive.objects.delete(&get_file_set_path(&create_base(7))).await.unwrap();
+        assert!(matches!(archive.verify_objects(|_, _| ()).await.unwrap().damage[..], [(7, _)]));
+    }
+}
+
+#[tokio::test]
 async fn verification_omits_the_times_that_need_a_damaged_object_or_span_a_gap() {
     let cases = [
         (get_round_path(4), vec![2000..=3000, 6000..=8000, 10_000..=12_000]),

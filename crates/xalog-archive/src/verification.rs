@@ -73,6 +73,8 @@ struct Verifier {
     is_range_open: bool,
     /// In ascending order.
     point_numbers: Vec<u64>,
+    /// See [`Archive::remove_superseded_damage`].
+    last_base_round_numbers: Vec<u64>,
     /// The result of the last cut check, and its inputs.
     last_cut_check: Option<(CutCheckKey, Option<String>)>,
 }
@@ -196,6 +198,12 @@ impl Verifier {
             self.point_numbers.push(round.number);
             self.add_point(archive, &round).await?;
         }
+        let has_lost_base = |store: &StoreEntry| {
+            store.base.is_some() && round.find_store(store.store_id).is_none_or(|store| store.base.is_none())
+        };
+        if self.previous_round.stores.iter().any(has_lost_base) {
+            self.last_base_round_numbers.push(self.previous_round.number);
+        }
         self.has_marker |= round.checks.has_marker;
         self.previous_round = round;
         Ok(())
@@ -250,7 +258,12 @@ impl Archive {
         let first_number = *self.find_round_numbers().await?.start();
         verifier.report.damage.retain(|(round_number, _)| *round_number >= first_number);
         let precedes_point = |number: u64| verifier.point_numbers.binary_search(&(number + 1)).is_ok();
-        self.remove_superseded_damage(&mut verifier.report.damage, precedes_point).await?;
+        self.remove_superseded_damage(
+            &mut verifier.report.damage,
+            &verifier.last_base_round_numbers,
+            precedes_point,
+        )
+        .await?;
         Ok(verifier.report)
     }
 }

@@ -271,3 +271,25 @@ async fn verification_reports_a_newest_round_that_is_deleted_before_the_marker_n
         "the deletion is undetected"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_archiver_counts_a_gap_if_only_the_marker_remains_of_all_rounds() {
+    for (marked_number, expected_gap_count) in [(0, 0), (4, 1)] {
+        let (archive, metrics) = (create_archive(), ArchiveMetrics::default());
+        archive.write_last_round_marker(marked_number).await.unwrap();
+        let (directory, interval) = (tempfile::tempdir().unwrap(), Duration::from_secs(10));
+        let options = ArchiverOptions {
+            endpoints: Vec::new(),
+            retired_store_ids: Vec::new(),
+            accepted_change_round_number: None,
+            client_options: Default::default(),
+            staging_directory: directory.path().into(),
+            retention: interval,
+            base_interval: interval,
+            round_interval: interval,
+        };
+        tokio::time::timeout(10 * interval, run_archiver(&archive, options, &metrics)).await.unwrap_err();
+        archive.read_round(marked_number + 2).await.unwrap();
+        assert_eq!(metrics.gaps.get(), expected_gap_count);
+    }
+}

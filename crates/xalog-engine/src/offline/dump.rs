@@ -17,19 +17,6 @@ use crate::{
     state::branches::Heuristic,
 };
 
-/// Whether `record` is a vote or a one-phase commit that changes a row. The decision of a vote is neither.
-pub fn is_new_row_write(record: &LogRecord) -> bool {
-    let keys = match record {
-        LogRecord::Prepare(vote) => &vote.keys[..],
-        LogRecord::Update { decision: Some(Decision { prepare_sequence: Some(_), .. }), .. } => &[],
-        LogRecord::Update { writes, .. } => writes,
-        _ => &[],
-    };
-    keys.iter().any(|LockedKey { key, access }| {
-        key.first() == Some(&ROW_SPACE) && !matches!(access, Access::Shared | Access::Exclusive)
-    })
-}
-
 /// Returns the operator's decision that an update with `writes` forgets.
 pub fn find_forgotten_decision(writes: &[LockedKey]) -> Option<(Xid, Outcome)> {
     let [LockedKey { key, access: Access::Delete { .. } }] = writes else { return None };

@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
 };
 
-pub use dump::{DumpedKey, DumpedRecord, find_forgotten_decision, is_new_row_write};
+pub use dump::{DumpedKey, DumpedRecord, find_forgotten_decision};
 pub use file_check::{TableChecker, find_earliest_log_end, is_segment_intact};
 pub use overlay::create_overlay;
 pub use row_salvage::{SalvageOptions, SalvageReport, SalvagedValue, replace_lost_manifest};

@@ -379,15 +379,17 @@ pub async fn restore_plan(plan_path: &Path, url: Option<&str>, options: RestoreO
             manifest.cut_time
         )));
     }
-    let transactions = manifest.in_doubt_transactions.iter();
-    for transaction in
-        transactions.filter(|planned| options.is_rehearsal && is_commit_implied(&planned.assessment))
-    {
-        eprintln!(
-            "warning: the copy commits {}, whose decision the plan has not found; import none of its rows unless \
-             `xalog transaction` shows that the original fleet has committed it",
-            escape_bytes(transaction.xid.as_bytes())
-        );
+    // A replacement must commit these, because their owners may have reported that. Beside a copy, the original fleet
+    // may still roll them back.
+    for InDoubtTransaction { assessment, .. } in &mut manifest.in_doubt_transactions {
+        if options.is_rehearsal && is_commit_implied(assessment) && !assessment.is_heuristic {
+            assessment.decision = None;
+            assessment.reason = format!(
+                "it has all of its votes, but the plan has no decision of it; `xalog transaction` shows the original \
+                 fleet's, and a new plan with --until {} may find it",
+                manifest.cut_time
+            );
+        }
     }
     let url = url.unwrap_or(&entry.url);
     let (archive, round_number) = (open_archive(url).await?, manifest.cut_number);

@@ -9,6 +9,7 @@ use tokio::{
 };
 use xalog_archive::{Round, RoundChecks};
 use xalog_client::operation::put;
+use xalog_harness::power_loss::{FileSystemType, PowerLossVolume};
 use xalog_log::StoreId;
 
 use super::fixture::*;
@@ -55,6 +56,13 @@ impl TestArchive {
     async fn read_last_round(&self) -> Round {
         let reader = self.open_reader();
         reader.read_round(*reader.find_round_numbers().await.unwrap().end()).await.unwrap()
+    }
+
+    /// Returns the last `--accept-history-change` that the log names.
+    fn read_advised_flag(&self) -> String {
+        let log = self.read_log();
+        let (_, suffix) = log.rsplit_once("--accept-history-change ").unwrap();
+        format!("--accept-history-change={}", suffix.split_whitespace().next().unwrap())
     }
 
     async fn plan_present(&self) {
@@ -112,10 +120,7 @@ async fn an_archiver_of_another_fleet_or_of_a_copy_changes_nothing() {
     archive.assert_archiver_is_refused(&list_endpoints(&copies), "give a copy its own archive").await;
     assert!(compute_file_checksums(Path::new(&archive.url)) == checksums);
 
-    let log = archive.read_log();
-    let (_, round_number) = log.trim_end().rsplit_once("--accept-history-change ").unwrap();
-    let arguments = ["--accept-history-change", round_number];
-    let _archiver = archive.start_archiver(&list_endpoints(&copies), &arguments);
+    let _archiver = archive.start_archiver(&list_endpoints(&copies), &[&archive.read_advised_flag()]);
     archive.wait_for_restore_point().await;
     assert_eq!(archive.list_latest_keys(&copies).await, ["booking replacement"]);
     archive.assert_archiver_is_refused(&list_endpoints(&nodes), "on timeline 0").await;
@@ -262,6 +267,66 @@ async fn a_plan_names_a_store_that_was_added_later_and_its_fleet_check_needs_a_w
     assert_eq!(archive.list_latest_keys(&nodes[..1]).await, ["later"]);
 }
 
+fn accept_loss(node: &mut TestNode) {
+    node.process.kill().unwrap();
+    let data_directory = node.process.data_directory.to_str().unwrap();
+    run_xalog(&["accept-data-loss", "--data-directory", data_directory]).assert_success();
+    node.process.start().unwrap();
+}
+
+/// Creates files until not even one of a single byte fits. A sync may release reserved blocks.
+fn fill_volume(directory: &Path) {
+    let create_path = || directory.join(format!("filler-{}", rand::random::<u64>()));
+    for length in [1 << 20, 1, 1] {
+        while fs::write(create_path(), vec![0; length]).is_ok() {}
+        rustix::fs::syncfs(fs::File::open(directory).unwrap()).unwrap();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_restarted_archiver_prunes_a_full_volume_after_an_accepted_loss() {
+    for replaces_every_store in [false, true] {
+        let (mut nodes, archive) = ([TestNode::start(), TestNode::start()], TestArchive::create());
+        let volume = PowerLossVolume::create_with_type(archive.url.as_ref(), 64 << 20, FileSystemType::Ext4);
+        let (volume, endpoints) = (volume.unwrap(), list_endpoints(&nodes));
+        commit_booking(&nodes, "first").await;
+        let archiver = archive.start_archiver(&endpoints, &["--base-interval=1s"]);
+        wait_until("a retention of 1 s would prune several bases", async || {
+            let numbers = archive.open_reader().find_round_numbers().await.unwrap();
+            !numbers.is_empty() && archive.read_last_round().await.uptime_ms > 6000
+        })
+        .await;
+        archive.wait_for_restore_point().await;
+        drop(archiver);
+        fill_volume(volume.get_directory());
+        nodes[usize::from(!replaces_every_store)..].iter_mut().for_each(accept_loss);
+        wait_until("the fleet check passes", async || run_fleet_check(&nodes, &[]).exit_code == Some(0))
+            .await;
+        commit_booking(&nodes, "later").await;
+
+        let mut archiver = archive.start_archiver(&endpoints, &["--retention=1s"]);
+        if replaces_every_store {
+            archive.wait_for_message("cannot prune the full archive").await;
+            drop(archiver);
+            assert_eq!(*archive.open_reader().find_round_numbers().await.unwrap().start(), 1);
+            archiver = archive.start_archiver(&endpoints, &["--retention=1s", &archive.read_advised_flag()]);
+        }
+        archive.wait_for_restore_point().await;
+        drop(archiver);
+        assert_eq!(archive.list_latest_keys(&nodes).await, ["first later"; 2]);
+        let report = archive.open_reader().verify_objects(|_, _| ()).await.unwrap();
+        assert!(report.damage.is_empty(), "{:?}", report.damage);
+        for unix_time_ms in report.restorable_times.iter().flat_map(|times| [*times.start(), *times.end()]) {
+            for node in &nodes {
+                assert!(
+                    archive.replay_store(unix_time_ms, get_store_id(node)).await.contains_key(&b"first"[..])
+                );
+            }
+        }
+    }
+}
+
 fn copy_directory(node: &mut TestNode, name: &str) {
     node.process.kill().unwrap();
     let path = node.directory.path().join(name);
@@ -295,10 +360,7 @@ async fn no_time_of_an_old_disk_is_restorable_until_its_loss_is_accepted() {
             );
             archiver = archive.start_archiver(&list_endpoints(&nodes), &[&flag]);
         } else {
-            nodes[0].process.kill().unwrap();
-            let data_directory = nodes[0].process.data_directory.to_str().unwrap();
-            run_xalog(&["accept-data-loss", "--data-directory", data_directory]).assert_success();
-            nodes[0].process.start().unwrap();
+            accept_loss(&mut nodes[0]);
         }
         let result = archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms);
         assert_eq!(result.stderr.contains("had lost its archived position"), uses_flag, "{result:?}");
@@ -416,30 +478,6 @@ async fn an_archiver_of_a_clone_that_has_logged_only_outcomes_makes_no_time_rest
 }
 
 #[tokio::test]
-async fn an_idle_store_at_another_address_is_archived_after_a_write_or_with_the_flag() {
-    for uses_flag in [false, true] {
-        let (mut nodes, clone, archive) = start_clone().await;
-        nodes[0].process.kill().unwrap();
-        let endpoints = [clone.process.get_endpoint()];
-        let mut archiver = archive.start_archiver(&endpoints, &[]);
-        archive.wait_for_message("may serve a clone").await;
-        if uses_flag {
-            drop(archiver);
-            let log = archive.read_log();
-            let (_, suffix) = log.rsplit_once("--accept-history-change ").unwrap();
-            let round_number = suffix.split_whitespace().next().unwrap();
-            archiver = archive.start_archiver(&endpoints, &["--accept-history-change", round_number]);
-        } else {
-            try_put(&clone.create_client(), "moved", "value").await.unwrap();
-        }
-        archive.wait_for_restore_point().await;
-        drop(archiver);
-    }
-}
-
-/// `journal/bugs/written-clone-is-archived.md` describes this open bug.
-#[tokio::test]
-#[should_panic(expected = "the latest time lacks a commit")]
 async fn an_archiver_of_a_written_clone_of_an_unreachable_store_makes_no_time_restorable() {
     let (mut nodes, clone, archive) = start_clone().await;
     nodes[0].process.kill().unwrap();
@@ -447,8 +485,18 @@ async fn an_archiver_of_a_written_clone_of_an_unreachable_store_makes_no_time_re
     archive.assert_clone_is_not_archived(&clone).await;
 }
 
+/// `journal/bugs/written-clone-is-archived.md` describes this open bug.
 #[tokio::test]
-async fn an_archiver_follows_a_store_to_another_address_or_host_name() {
+#[should_panic(expected = "the latest time lacks a commit")]
+async fn an_archiver_of_a_clone_with_the_address_of_its_original_makes_no_time_restorable() {
+    let (mut nodes, mut clone, archive) = start_clone().await;
+    clone.process.kill().unwrap();
+    serve_directory(&mut nodes[0], "clone").await;
+    archive.assert_clone_is_not_archived(&nodes[0]).await;
+}
+
+#[tokio::test]
+async fn an_archiver_follows_a_store_to_another_host_name_and_with_the_flag_to_another_address() {
     let (mut nodes, archive) = ([TestNode::start(), TestNode::start()], TestArchive::create());
     let endpoints = list_endpoints(&nodes);
     for endpoint in [endpoints[0].clone(), endpoints[0].replace("127.0.0.1", "localhost")] {
@@ -458,8 +506,11 @@ async fn an_archiver_follows_a_store_to_another_address_or_host_name() {
     nodes[0].process.kill().unwrap();
     let path = nodes[0].process.data_directory.clone();
     serve_directory(&mut nodes[1], path.to_str().unwrap()).await;
-    let _archiver = archive.start_archiver(&endpoints[1..], &[]);
+    let archiver = archive.start_archiver(&endpoints[1..], &[]);
     commit_booking(&nodes[1..], "moved").await;
+    archive.wait_for_message("may serve a clone").await;
+    drop(archiver);
+    let _archiver = archive.start_archiver(&endpoints[1..], &[&archive.read_advised_flag()]);
     archive.wait_for_restore_point().await;
     assert_eq!(archive.list_latest_keys(&nodes[1..]).await, ["moved"]);
 }

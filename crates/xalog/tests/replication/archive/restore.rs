@@ -291,16 +291,28 @@ async fn withdraw_vote(node: &TestNode, xid: &Xid) {
     node.create_client().rollback(request).await.unwrap();
 }
 
-/// `journal/bugs/copy-commits-undecided-booking.md` describes this open bug.
 #[tokio::test]
-#[should_panic(expected = "the copy has a rolled-back row")]
 async fn a_copy_lacks_a_one_sync_transaction_that_is_rolled_back_after_its_plan() {
     let (nodes, archive, _archiver) = start_archived_nodes().await;
     let xids = prepare_one_sync_transactions(&nodes, &["booking"]).await;
-    archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    let unix_time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
+    archive.run_plan(unix_time_ms).assert_success();
     withdraw_vote(&nodes[1], &xids[0]).await;
-    let copy = archive.start_restored_node(nodes[0].process.read_store_id().unwrap(), &[]);
-    assert!(read_rows(&copy.create_client()).await.is_empty(), "the copy has a rolled-back row");
+    let data_directory = archive.directory.path().join("copy");
+    archive
+        .run_restore(&data_directory, &["--rehearsal"])
+        .assert_failure(4, "the plan has no decision of it");
+    assert!(!data_directory.exists());
+    let store_id = nodes[0].process.read_store_id().unwrap();
+    let read_row_count = async |flags: &[&str]| {
+        let copy = archive.start_restored_node(store_id, &[&["--rehearsal"], flags].concat());
+        read_rows(&copy.create_client()).await.len()
+    };
+    assert_eq!(read_row_count(&[&format!("--rollback={}", xids[0])]).await, 0);
+    assert_eq!(read_row_count(&[&format!("--commit={}", xids[0])]).await, 1);
+    archive.wait_for_restore_point().await;
+    archive.run_plan(unix_time_ms).assert_success();
+    assert_eq!(read_row_count(&[]).await, 0);
 }
 
 #[tokio::test]
@@ -323,8 +335,27 @@ async fn a_plan_follows_the_later_decision_of_a_one_sync_transaction_that_has_al
         ["committed", "undecided"]
     );
     let result = archive.run_restore(&archive.directory.path().join("copy"), &["--rehearsal"]);
-    assert_eq!(result.stderr.matches("the copy commits").count(), 1, "{result:?}");
-    assert!(result.stderr.contains(&branches[2].to_string()), "{result:?}");
+    assert_eq!(result.stderr.matches("the plan has no decision").count(), 1, "{result:?}");
+    result.assert_failure(4, &branches[2].to_string());
+}
+
+#[tokio::test]
+async fn a_repeated_restore_reports_a_damaged_segment_of_its_base() {
+    let (node, archive) = (TestNode::start_with(&["--segment-size=1MiB"]), TestArchive::create());
+    let (client, store_id) = (node.create_client(), node.process.read_store_id().unwrap().to_string());
+    try_put(&client, "row", "damaged value").await.unwrap();
+    write_rows(&client, 0..50).await;
+    let _archiver = archive.start_archiver(&[node.process.get_endpoint()], &[]);
+    archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    let directory = archive.directory.path().join("copy");
+    let restore_store = || archive.run_restore(&directory, &["--rehearsal", "--store-id", &store_id]);
+    restore_store().assert_success();
+    let path = directory.join("log/head-000000000000.segment");
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.windows(13).position(|window| window == b"damaged value").unwrap();
+    bytes[offset] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    restore_store().assert_failure(8, "head-000000000000.segment");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 package io.xalog.spring;
 
+import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import io.xalog.client.Retries;
 import io.xalog.client.narayana.BeginListeners;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.ListableBeanFactory;
@@ -30,9 +32,12 @@ final class TransactionChecks implements DisposableBean {
             jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
     /** Null without JPA. */
     private final EntityChangeCheck changeCheck = unitCheck == null ? null : new EntityChangeCheck(unitCheck, registry);
+    /** Null without JPA or Hibernate. */
+    private final UnflushedEntityCheck unflushedCheck =
+            unitCheck == null || !OptionalLibraries.HAS_HIBERNATE ? null : new UnflushedEntityCheck(unitCheck, registry);
     /** Not a bean, which Spring Boot would add to every manager. */
     private final TransactionExecutionListener listener = new BeginListener();
-    private final Runnable jtaBeginListener = this::watchRollback;
+    private final Consumer<Uid> jtaBeginListener = this::recordBegin;
     private final BooleanSupplier retryStateCheck = this::mayHaveEarlierEntities;
     private final Supplier<BooleanSupplier> retryChangeCheck = this::createChangeTest;
     /** Until then, it is unknown which sources the application has listed. */
@@ -114,8 +119,11 @@ final class TransactionChecks implements DisposableBean {
         return changeCheck.createChangeTest();
     }
 
-    private void watchRollback() {
+    private void recordBegin(Uid uid) {
         changeCheck.watchRollback();
+        if (unflushedCheck != null) {
+            unflushedCheck.recordBegin(uid);
+        }
     }
 
     /** Must run when the thread's transaction enlists xalog. JTA may have begun it without Spring's listeners. */
@@ -123,24 +131,25 @@ final class TransactionChecks implements DisposableBean {
         factoryCheck.registerCheck(registry);
         if (unitCheck != null && registry.getResource(this) == null) {
             joinEntityManagers(null);
-            if (TransactionSynchronizationManager.isCurrentTransactionReadOnly()) {
-                // The caller may be a beforeCompletion hook, and no listener has registered the check.
-                new ReadOnlyCheck(unitCheck, registry).registerJtaSynchronization();
-            }
         }
         if (changeCheck != null) {
             changeCheck.recordXalogEnlistment();
         }
-        registerReadOnlyCheck();
         if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
             ConnectionCheck.watchTransaction(verdicts, registry).recordXalogEnlistment();
         }
     }
 
+    /** Must run in each call of getSession, after {@link #registerChecks}. */
+    void watchScope() {
+        if (unflushedCheck != null) {
+            unflushedCheck.watchScope();
+        }
+    }
+
     private void registerReadOnlyCheck() {
-        if (unitCheck != null && TransactionSynchronizationManager.isCurrentTransactionReadOnly()
-                && TransactionSynchronizationManager.isSynchronizationActive()) {
+        if (unitCheck != null && TransactionSynchronizationManager.isCurrentTransactionReadOnly()) {
             TransactionSynchronizationManager.registerSynchronization(new ReadOnlyCheck(unitCheck, registry));
         }
     }
@@ -148,6 +157,9 @@ final class TransactionChecks implements DisposableBean {
     /** Runs once in a transaction, because a later EntityManager may be unsynchronized on purpose. */
     private void joinEntityManagers(TransactionExecution transaction) {
         changeCheck.watchTransaction(transaction);
+        if (unflushedCheck != null) {
+            unflushedCheck.watchTransaction(transaction != null);
+        }
         BoundEntityManagers.joinTransaction(unitCheck);
         registry.putResource(this, true);
     }

@@ -11,10 +11,8 @@ import jakarta.transaction.TransactionManager;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.opentest4j.AssertionFailedError;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionException;
 import org.springframework.transaction.UnexpectedRollbackException;
@@ -34,15 +32,6 @@ class CompletionHookTest extends EntityFixture {
     void rollBackOpenTransaction() throws Exception {
         if (getJtaManager().getStatus() != Status.STATUS_NO_TRANSACTION) {
             getJtaManager().rollback();
-        }
-    }
-
-    private void runController(boolean isOpenInView, ThrowingConsumer<Request> controller) throws Throwable {
-        if (isOpenInView) {
-            runJpaRequest(controller);
-        } else {
-            plainTemplate.update(INSERT_SQL);
-            controller.accept(new Request(jpaContext, null));
         }
     }
 
@@ -180,15 +169,12 @@ class CompletionHookTest extends EntityFixture {
     }
 
     @Test
-    void knownBugBookingAfterTheReleaseOfAReadOnlyParticipantsEntityManagerDropsTheEntity() throws Throwable {
+    void bookingAfterTheReleaseOfAReadOnlyParticipantsEntityManagerIsRefused() throws Throwable {
         runController(false, request -> {
             getJtaManager().begin();
             bookEarlierEntityInBeforeCompletion(request);
-            getJtaManager().commit();
+            assertThrows(RollbackException.class, getJtaManager()::commit);
         });
-        String expectedStatus = readCounters(sailing).get(0) == 0 ? "booked" : "new";
-        String actualStatus = plainTemplate.queryForObject("SELECT status FROM bookings", String.class);
-        assertThrows(AssertionFailedError.class, () -> assertEquals(expectedStatus, actualStatus),
-                "journal/bugs/read-only-completion-hook-drops-entity.md appears to be fixed");
+        assertOutcome(0, "new");
     }
 }

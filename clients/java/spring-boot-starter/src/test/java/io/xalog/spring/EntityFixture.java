@@ -31,6 +31,15 @@ abstract class EntityFixture extends DatabaseFixture {
         runRequest(jpaContext, manager -> controller.accept(new Request(jpaContext, manager)));
     }
 
+    void runController(boolean isOpenInView, ThrowingConsumer<Request> controller) throws Throwable {
+        if (isOpenInView) {
+            runJpaRequest(controller);
+        } else {
+            plainTemplate.update(INSERT_SQL);
+            controller.accept(new Request(jpaContext, null));
+        }
+    }
+
     void assertSlots(long bookingCount, Integer... slotCounts) {
         assertEquals(100 * bookingCount, readCounters(sailing).get(1));
         assertEquals(List.of(slotCounts),

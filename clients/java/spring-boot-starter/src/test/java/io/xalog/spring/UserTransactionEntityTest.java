@@ -1,17 +1,33 @@
 package io.xalog.spring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.xalog.spring.JpaConfigurations.Voyage;
+import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
+import jakarta.transaction.Transaction;
+import jakarta.transaction.TransactionManager;
 import jakarta.transaction.UserTransaction;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.core.NestedExceptionUtils;
 import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Inside a transaction that UserTransaction began, a booking must commit in both xalog and PostgreSQL, or neither. */
 class UserTransactionEntityTest extends EntityFixture {
+    private static final String REFUSAL_TEXT = "in an EntityManager that it does not flush";
+
     private UserTransaction getUserTransaction() {
         return jpaContext.getBean(JtaTransactionManager.class).getUserTransaction();
     }
@@ -23,11 +39,19 @@ class UserTransactionEntityTest extends EntityFixture {
         }
     }
 
-    /** Decrements the free slots in xalog and increments Voyage.slots, with the propagation REQUIRED. */
+    private void decrementSlots(String nodeName) {
+        jpaContext.getBean(XalogNodes.class).getSession(nodeName).increment(sailing.getBytes(UTF_8), -1);
+    }
+
     private void bookVoyage(Request request) {
+        bookVoyage(request, "inventory");
+    }
+
+    /** Decrements the free slots in xalog and increments Voyage.slots, with the propagation REQUIRED. */
+    private void bookVoyage(Request request, String nodeName) {
         request.createTemplate().executeWithoutResult(status -> {
             request.findVoyage(1).slots++;
-            jpaContext.getBean(XalogNodes.class).getSession("inventory").increment(sailing.getBytes(UTF_8), -1);
+            decrementSlots(nodeName);
         });
     }
 
@@ -39,57 +63,187 @@ class UserTransactionEntityTest extends EntityFixture {
         return plainTemplate.queryForObject("SELECT slots FROM voyages WHERE id = 1", Long.class);
     }
 
-    private void assertKnownMismatch(String bugName) {
-        long storeCount = readStoreBookingCount();
-        long databaseCount = readDatabaseBookingCount();
-        assertThrows(AssertionError.class, () -> assertEquals(storeCount, databaseCount),
-                "journal/bugs/" + bugName + ".md appears to be fixed");
+    private void assertBookingCount(long expectedCount) {
+        assertEquals(List.of(expectedCount, expectedCount),
+                List.of(readStoreBookingCount(), readDatabaseBookingCount()));
     }
 
-    @Test
-    void joinedBookingCommitsItsEntityChange() throws Throwable {
-        runJpaRequest(request -> {
+    private void assertCommitIsRefused() {
+        Throwable cause = NestedExceptionUtils.getMostSpecificCause(
+                assertThrows(RollbackException.class, getUserTransaction()::commit));
+        assertTrue(cause.getMessage().contains(REFUSAL_TEXT), cause::getMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinedBookingsCommitTheirEntityChanges(boolean isOpenInView) throws Throwable {
+        runController(isOpenInView, request -> {
             getUserTransaction().begin();
+            bookVoyage(request);
             bookVoyage(request);
             getUserTransaction().commit();
         });
-        assertEquals(1, readStoreBookingCount());
-        assertEquals(1, readDatabaseBookingCount());
+        assertBookingCount(2);
     }
 
     @Test
-    void knownBugOuterRollbackKeepsTheEntityChangeOfAnInnerBooking() throws Throwable {
+    void innerBookingWithTheOuterEntityManagerIsRefused() throws Throwable {
         runJpaRequest(request -> {
             getUserTransaction().begin();
             request.manager().joinTransaction();
             request.findVoyage(1);
-            commitWork(request, () -> bookVoyage(request));
+            assertRefused(REFUSAL_TEXT, () -> commitWork(request, () -> bookVoyage(request)));
             getUserTransaction().rollback();
         });
-        assertKnownMismatch("jta-outer-transaction-hides-suspension");
+        assertBookingCount(0);
     }
 
     @Test
-    void knownBugOuterFlushKeepsTheEntityChangeOfAnInnerBooking() throws Throwable {
+    void innerBookingBesideAnUnflushedOuterChangeIsRefused() throws Throwable {
         runJpaRequest(request -> {
             getUserTransaction().begin();
             request.createTemplate().executeWithoutResult(status -> {
                 bookVoyage(request);
-                commitWork(request, () -> bookVoyage(request));
+                assertRefused(REFUSAL_TEXT, () -> commitWork(request, () -> bookVoyage(request, "billing")));
             });
-            getUserTransaction().commit();
+            getUserTransaction().rollback();
         });
-        assertKnownMismatch("jta-outer-transaction-hides-suspension");
+        assertBookingCount(0);
+        assertEquals(0, readCounters(sailing).get(1));
     }
 
     @Test
-    void knownBugBookingAfterAReadOnlyScopeCommitsItsEntityChange() throws Throwable {
+    void innerBookingBesideTheClosedEntityManagerOfAnOuterScopeIsRefused() throws Throwable {
+        runController(false, request -> {
+            getUserTransaction().begin();
+            request.createTemplate().executeWithoutResult(status -> request.findVoyage(1).slots = 7);
+            assertRefused(REFUSAL_TEXT, () -> commitWork(request, () -> bookVoyage(request)));
+            getUserTransaction().rollback();
+        });
+        assertBookingCount(0);
+    }
+
+    @Test
+    void innerTransactionThatFlushesAnOuterBookingIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            bookVoyage(request);
+            assertRefused("has flushed", () -> commitWork(request, () -> request.queryVoyage(1)));
+            getUserTransaction().rollback();
+        });
+        assertBookingCount(0);
+    }
+
+    @Test
+    void innerTransactionWithoutAFlushLeavesTheOuterBookingIntact() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            bookVoyage(request);
+            commitWork(request, request::findRow);
+            getUserTransaction().commit();
+        });
+        assertBookingCount(1);
+    }
+
+    @Test
+    void bookingInsideATransactionThatJtaSuspendedIsRefused() throws Throwable {
+        TransactionManager manager = jpaContext.getBean(JtaTransactionManager.class).getTransactionManager();
+        runJpaRequest(request -> request.rollBackTransaction(() -> assertDoesNotThrow(() -> {
+            Transaction outer = manager.suspend();
+            try {
+                manager.begin();
+                bookVoyage(request);
+                assertCommitIsRefused();
+            } finally {
+                manager.resume(outer);
+            }
+        })));
+        assertBookingCount(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void innerBookingBesideUnchangedOuterEntitiesCommits(boolean isOpenInView) throws Throwable {
+        runController(isOpenInView, request -> {
+            getUserTransaction().begin();
+            request.createTemplate().executeWithoutResult(status -> {
+                request.findVoyage(1);
+                commitWork(request, () -> bookVoyage(request));
+            });
+            getUserTransaction().rollback();
+        });
+        assertBookingCount(1);
+    }
+
+    @Test
+    void bookingAfterAReadOnlyScopeIsRefused() throws Throwable {
         runJpaRequest(request -> {
             getUserTransaction().begin();
             request.runReadOnlyTransaction(() -> request.findVoyage(1));
             bookVoyage(request);
+            assertCommitIsRefused();
+        });
+        assertBookingCount(0);
+    }
+
+    @Test
+    void removalAfterAReadOnlyScopeIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            request.runReadOnlyTransaction(() -> request.manager().remove(request.findRow()));
+            decrementSlots("inventory");
+            assertCommitIsRefused();
+        });
+        assertOutcome(0, "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bookingInAReadOnlyScopeAfterTheEnlistmentIsRefused(boolean isOpenInView) throws Throwable {
+        runController(isOpenInView, request -> {
+            getUserTransaction().begin();
+            jpaContext.getBean(XalogNodes.class).getSession("inventory");
+            request.runReadOnlyTransaction(() -> bookVoyage(request));
+            assertCommitIsRefused();
+        });
+        assertBookingCount(0);
+    }
+
+    @Test
+    void bookingThatMergesTheEntityOfAReadOnlyScopeCommits() throws Throwable {
+        runController(false, request -> {
+            getUserTransaction().begin();
+            List<Voyage> voyages = new ArrayList<>();
+            request.runReadOnlyTransaction(() -> voyages.add(request.findVoyage(1)));
+            voyages.get(0).slots++;
+            request.createTemplate().executeWithoutResult(status -> request.getCurrentManager().merge(voyages.get(0)));
+            decrementSlots("inventory");
             getUserTransaction().commit();
         });
-        assertKnownMismatch("read-only-scope-disables-jta-flush");
+        assertBookingCount(1);
+    }
+
+    /** Spring clears its read-only flag only after the hook. */
+    private void runAfterReadOnlyTransaction(Request request, Executable hook) {
+        request.runReadOnlyTransaction(() -> {
+            request.findVoyage(1);
+            TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
+                @Override
+                public void afterCompletion(int status) {
+                    assertDoesNotThrow(hook);
+                }
+            });
+        });
+    }
+
+    @Test
+    void bookingInTheCompletionHookOfAReadOnlyTransactionCommits() throws Throwable {
+        runJpaRequest(request -> runAfterReadOnlyTransaction(request, () -> {
+            getUserTransaction().begin();
+            decrementSlots("inventory");
+            request.findVoyage(1).slots++;
+            getUserTransaction().commit();
+        }));
+        assertBookingCount(1);
     }
 }

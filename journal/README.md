@@ -190,7 +190,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Another Atomikos's checkpoint fails a start in the same directory](bugs/atomikos-checkpoint-fails-neighbours-start.md)
 - [With a clock that is behind, Atomikos rolls back a branch of a logged commit](bugs/atomikos-clock-step-splits-booking.md)
 - [Atomikos's close() deadlocks with a node's recovery thread](bugs/atomikos-close-deadlocks-with-node-recovery.md)
-- [Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly](bugs/atomikos-concurrent-rollback-only-keeps-thread.md) (closed; another vendor's bug)
+- [Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly](bugs/atomikos-concurrent-rollback-only-keeps-thread.md)
 - [An Atomikos JVM on a copied directory rolls back another JVM's decided branches](bugs/atomikos-copied-directory.md)
 - [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
 - [One failed open, or a forced shutdown, erases Atomikos's log](bugs/atomikos-failed-open-erases-log.md)

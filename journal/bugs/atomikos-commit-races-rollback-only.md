@@ -1,13 +1,11 @@
 # Atomikos's `commit()` leaves keys locked if it races with `setRollbackOnly`
 
-Status: open
-Rank: 3
+Status: fixed
 Scripts: none
 
-**Found by:** a model that read the manual and the journal of 0.3.0.
-
-Atomikos's `commit()` completes nothing if it races with `setRollbackOnly`. It throws `IllegalStateException`, and the keys stay locked until `rollback()`. [journal/bugs/atomikos-concurrent-rollback-only-keeps-thread.md](../../journal/bugs/atomikos-concurrent-rollback-only-keeps-thread.md).
-
-Observed. The expected failure `knownBugAtomikosCommitThatRacedWithSetRollbackOnlyNeedsARollback` also tests the workaround.
-
-No fix was built. By reading, `TransactionStateHandler.commit` throws at its first statement, before any synchronization, participant or listener, and its classes are package-private. So only a wrapper of each JTA transaction's `CompositeTransaction` could repeat the commit, and `resume` and the pool compare and cast that object.
+- **Found by:** a model that read the manual and [the journal](atomikos-concurrent-rollback-only-keeps-thread.md) of 0.3.0.
+- **Symptom:** `commit()` throws `IllegalStateException`, the thread stays in the transaction, and the keys stay locked until `rollback()`.
+- **Cause:** `TransactionStateHandler.commit` throws at its first statement if `setRollbackOnly` has replaced the handler since the call read it. So does `rollback`.
+- **Fix:** The JTA transaction gets a proxy of its `CompositeTransaction`, which repeats such a call once. The caller then gets `RollbackException`. `resume` unwraps the proxy, and the pool never sees it.
+- **Cost:** A reflective call for each use; not measured. By reading, a directly enlisted resource no longer shares a branch with a pooled connection of the same database.
+- **Test:** `DatabaseBranchTest.atomikosCommitThatRacedWithSetRollbackOnlyRollsBack`, which failed without the fix.

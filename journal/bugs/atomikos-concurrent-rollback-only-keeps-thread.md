@@ -1,12 +1,10 @@
 # Under Atomikos, commit() completes nothing if another thread calls setRollbackOnly
 
-Status: closed; another vendor's bug
+Status: fixed
 Scripts: java20/atomikos-concurrent-rollback-only-keeps-thread
 
 - **Found by:** a model tester, on real processes. The tester saw the same with 0.2.0.
 - **Symptom:** `setRollbackOnly` runs within microseconds of the start of `commit()`. That throws `IllegalStateException`, the keys stay locked, and the thread stays in the transaction. No wrong outcome was seen.
 - **Cause:** Atomikos's `CompositeTransactionImp` throws if its state handler has changed since the commit read it.
-- **Attempt:** None was built. By reading, it throws before any synchronization or participant is called. The client would have to wrap each of Atomikos's transaction objects, which risks more than this race costs.
-- **Workaround:** Call `rollback()` after that exception.
-- **Resolution:** The manual lists it.
-- **Test:** `DatabaseBranchTest.knownBugAtomikosCommitThatRacedWithSetRollbackOnlyNeedsARollback`.
+- **Fix:** The client [repeats the commit](atomikos-commit-races-rollback-only.md).
+- **Test:** `DatabaseBranchTest.atomikosCommitThatRacedWithSetRollbackOnlyRollsBack`.

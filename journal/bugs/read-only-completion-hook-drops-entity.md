@@ -1,13 +1,12 @@
 # In a transaction begun through JTA, a `beforeCompletion` hook of a read-only scope can book without that scope's entity
 
-Status: open
-Rank: 2
+Status: fixed
 Scripts: none
 
 - **Found by:** a model tester, on real processes. A test of the fix showed the remaining case.
 - **Symptom:** A Spring `beforeCompletion` hook of a transaction with `readOnly = true` makes its first `getSession` call and changes an entity. xalog commits and PostgreSQL does not, as in 0.3.0.
 - **Cause:** The first `getSession` call registered `ReadOnlyCheck`, but Spring had already copied its list of synchronizations for that phase.
-- **Fixed part:** Every read-only transaction that Spring begins gets the check at once. In one that the application begins through JTA, the first `getSession` call registers the JTA synchronization directly. Both also detect an `EntityManager` that the hook creates. The cost is two synchronizations for each read-only transaction beside JPA; not measured.
-- **What remains:** The application begins the transaction through JTA, without open-in-view. A read-only Spring scope joins it and loads an entity. Its hook changes that entity and makes the transaction's first `getSession` call, but no JPA call.
-- **Why it remains:** Spring calls no listener for a scope that joins, and unbinds the `EntityManager` before the hook, so the direct registration finds none. Refusing the write regardless would also refuse transactions that never use JPA. A fix must record the `EntityManager` in the JTA transaction when it joins.
-- **Test:** `CompletionHookTest`'s `bookingInBeforeCompletion...` and `bookingAfterTheRelease...` tests cover the fixed part. `knownBugBookingAfterTheReleaseOfAReadOnlyParticipantsEntityManagerDropsTheEntity` is an expected failure.
+- **Fix:** Every read-only transaction that Spring begins gets the check at once, which also detects an `EntityManager` that the hook creates. In one that JTA began, [`UnflushedEntityCheck`](jta-outer-transaction-hides-suspension.md) finds the scope's session, although Spring has unbound and closed it.
+- **What failed:** Deciding by the read-only flag and the bound `EntityManager`s at the first `getSession` call. That missed a released one, and [refused valid writes](read-only-flag-refuses-jta-hook.md).
+- **Cost:** Two synchronizations for each such transaction beside JPA; not measured.
+- **Test:** `CompletionHookTest`'s `bookingInBeforeCompletion...` and `bookingAfterTheRelease...` tests. That of a participant failed without the second check.

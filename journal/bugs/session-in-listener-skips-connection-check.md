@@ -19,8 +19,8 @@ Scripts: voters/session-in-listener-skips-connection-check
 
 **Cause:** `ConnectionCheck` is registered after Spring's `beforeCompletion`, which has already released the connection.
 
-**Fix:** the check is registered when the transaction begins, and keeps its result until the commit. A `getSession` during the completion applies that result, and checks the connections that were borrowed since. The booking is refused; the statement that preceded it [still commits](hidden-data-source-commits-alone.md).
+**Fix:** the check is registered when the transaction begins, and keeps its result until the commit. A `getSession` during the completion applies that result, and checks the connections that were borrowed since. The booking is refused; a [later fix](hidden-data-source-commits-alone.md) also refuses the statement that precedes it.
 
 **Cost:** a transaction without xalog also has its connections examined once.
 
-**Test:** `DatabaseSafetyTest.firstSessionDuringTheFlushChecksTheEarlierConnections`, which failed without the fix.
+**Test:** `DatabaseSafetyTest.statementBeforeAFirstSessionDuringTheFlushIsRefused`.

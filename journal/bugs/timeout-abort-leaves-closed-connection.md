@@ -8,6 +8,6 @@ Scripts: none
 - **Cause:** `TimeoutAbort`'s statement had a network timeout of 20 s, at which pgjdbc closes the connection.
 - **Fix:** The statement has no timeout, and each connection has its own thread. The 20 s start at the transaction's completion, which closes the connection only if the statement is still running then. `CoordinatorObserver` reports a timeout before its other checks. All 5 later bookings of the script then committed.
 - **What failed:** By reading, a connection error event: Atomikos 6.0.0's pooled connection registers no listener.
-- **Regression:** The transaction's next borrow [waits for that statement](timeout-abort-blocks-second-borrow.md).
+- **Regression:** The transaction's next borrow [waited for that statement](timeout-abort-blocks-second-borrow.md).
 - **Related:** A rollback that itself gets no response for 20 s still [leaves a closed connection](atomikos-database-failures.md), as any XA call's timeout does.
 - **Test:** `DatabaseBranchTest.atomikosTimeoutKeepsTheConnectionOfAPausedServerOpen` and `atomikosCommitAfterTheTimeoutReportsTheTimeout`.

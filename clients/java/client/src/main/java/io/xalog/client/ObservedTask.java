@@ -19,10 +19,12 @@ final class ObservedTask implements Runnable {
     public void run() {
         // A rejection handler may have submitted the task to another executor.
         setPending(true);
+        observers.forEach(observer -> observer.addRunningTasks(1));
         try {
             TransactionAttempt.runTask(task, observers);
         } finally {
             setPending(false);
+            observers.forEach(observer -> observer.addRunningTasks(-1));
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 public final class Retries {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int TASK_WAIT_DIVISOR = 10;
     private static final ConcurrencyLimit CONCURRENCY_LIMIT = new ConcurrencyLimit(System::nanoTime);
     private static final List<BooleanSupplier> STATE_CHECKS = new CopyOnWriteArrayList<>();
     private static final List<Supplier<BooleanSupplier>> CHANGE_CHECKS = new CopyOnWriteArrayList<>();
@@ -117,7 +118,7 @@ public final class Retries {
                 XalogException failure = attempt.findRetryableFailure(exception);
                 if (failure == null || changeTests.stream().anyMatch(BooleanSupplier::getAsBoolean)
                         || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)
-                        || !attempt.canRetry(exception)) {
+                        || !waitForRunningTasks(attempt, timeout, deadlineNanos) || !attempt.canRetry(exception)) {
                     attempt.addOmissionReason(exception);
                     throw exception;
                 }
@@ -139,6 +140,22 @@ public final class Retries {
         } finally {
             limit.releasePermit(attempt.isCongested(), System.nanoTime() - startNanos);
         }
+    }
+
+    /**
+     * Returns whether they have ended. It does not wait for a queued task, which may need this thread. A task may also
+     * be a loop that never ends, so the wait takes only a part of timeout.
+     */
+    private static boolean waitForRunningTasks(TransactionAttempt attempt, Duration timeout, long deadlineNanos) {
+        long startNanos = System.nanoTime();
+        while (attempt.hasRunningTasks()) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - startNanos > timeout.toNanos() / TASK_WAIT_DIVISOR
+                    || !sleepUntil(nowNanos + FIRST_BACKOFF_NANOS, deadlineNanos)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static long chooseRetryNanos(XalogException failure, long backoffNanos) {

@@ -38,6 +38,7 @@ final class TransactionAttempt {
     private final Map<Object, ManagedTransaction> transactions = new ConcurrentHashMap<>();
     /** The number of observed tasks that are queued or running. */
     private final AtomicInteger pendingTaskCount = new AtomicInteger();
+    private final AtomicInteger runningTaskCount = new AtomicInteger();
     private volatile boolean hasTasks;
     private volatile boolean isFinished;
     /** See {@link Retries#addStateCheck}. */
@@ -97,6 +98,14 @@ final class TransactionAttempt {
     void addPendingTasks(int delta) {
         hasTasks = true;
         pendingTaskCount.addAndGet(delta);
+    }
+
+    void addRunningTasks(int delta) {
+        runningTaskCount.addAndGet(delta);
+    }
+
+    boolean hasRunningTasks() {
+        return runningTaskCount.get() > 0;
     }
 
     /** A pending task may still commit. The count is read first, because a task ends after its transactions. */

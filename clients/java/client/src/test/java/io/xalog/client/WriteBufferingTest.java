@@ -39,7 +39,7 @@ class WriteBufferingTest extends NodeFixture {
     @BeforeAll
     static void installAdapter(@TempDir Path logDirectory) throws Exception {
         log = DecisionLog.openLog(logDirectory.resolve("test.decisions"));
-        adapter = new ManagerAdapter(DEFERRING_FORMAT_ID, log) {
+        adapter = new EmptyManager(DEFERRING_FORMAT_ID, log) {
             @Override
             protected boolean tryDeferLocks(Xid branchXid, Runnable sender) {
                 SENDERS.put(branchXid, sender);
@@ -54,21 +54,6 @@ class WriteBufferingTest extends NodeFixture {
             @Override
             protected boolean hasSeenTransaction(Xid branchXid) {
                 return false;
-            }
-
-            @Override
-            protected boolean acceptsUnmarkedBranch(Xid branchXid) {
-                return false;
-            }
-
-            @Override
-            protected Object getCurrentTransaction() {
-                return null;
-            }
-
-            @Override
-            protected ManagedTransaction findManagedTransaction() {
-                return null;
             }
         };
         adapter.installAdapter();

@@ -63,7 +63,7 @@ final class TransactionChecks implements DisposableBean {
                 // Spring ignores the beforeCompletion of a synchronization that another one registers in that phase.
                 registerReadOnlyCheck();
                 if (OptionalLibraries.HAS_SPRING_JDBC) {
-                    ConnectionCheck.watchTransaction(verdicts, registry);
+                    watchConnections();
                 }
                 if (unitCheck != null) {
                     joinEntityManagers(transaction);
@@ -138,6 +138,19 @@ final class TransactionChecks implements DisposableBean {
         if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
             ConnectionCheck.watchTransaction(verdicts, registry).recordXalogEnlistment();
+        }
+    }
+
+    /**
+     * A statement commits at once, so the check cannot wait for getSession. If several contexts share the manager, only
+     * that call tells whose list of sources applies.
+     */
+    private void watchConnections() {
+        ConnectionCheck check = ConnectionCheck.watchTransaction(verdicts, registry);
+        if (hasCheckedBeans
+                && manager.getTransactionExecutionListeners().stream().filter(BeginListener.class::isInstance)
+                        .allMatch(listener::equals)) {
+            check.startBorrowChecks();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.xalog.spring;
 
+import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -180,6 +181,27 @@ class AsyncRetryTest extends DatabaseFixture {
                 // A task's future completes before its decorator returns.
                 while (pool.getCompletedTaskCount() == completedCount) {
                     Thread.yield();
+                }
+            });
+        }
+        assertOutcome(1);
+    }
+
+    /** The task ends only once the retry waits for it. */
+    @Test
+    void bookingIsRetriedAfterItHasWaitedForARunningTask() throws Exception {
+        try (var other = startContext(Map.of("xalog.retry-timeout", "10m"), Tasks.class)) {
+            Thread bookingThread = Thread.currentThread();
+            AtomicInteger attemptCount = new AtomicInteger();
+            bookSlotWithOneFailure(new Request(other, null), attemptCount, () -> {
+                if (attemptCount.get() == 0) {
+                    CompletableFuture<Void> taskStart = new CompletableFuture<>();
+                    other.getBean(Tasks.class).runTask(() -> assertDoesNotThrow(() -> {
+                        taskStart.complete(null);
+                        waitUntil("the retry waits", () -> Arrays.stream(bookingThread.getStackTrace())
+                                .anyMatch(frame -> frame.getMethodName().equals("waitForRunningTasks")));
+                    }));
+                    taskStart.join();
                 }
             });
         }

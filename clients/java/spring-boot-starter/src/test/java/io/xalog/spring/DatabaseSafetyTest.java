@@ -3,6 +3,7 @@ package io.xalog.spring;
 import static io.xalog.spring.BookingApplication.NO_HOOK;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -17,9 +18,11 @@ import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
 import io.xalog.testing.HookResource;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -569,30 +572,36 @@ class DatabaseSafetyTest extends DatabaseFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"before the flush", "during the flush", "without a session"})
-    void firstSessionDuringTheFlushChecksTheEarlierConnections(String statementTime) throws Throwable {
+    @ValueSource(booleans = {false, true})
+    void statementBeforeAFirstSessionDuringTheFlushIsRefused(boolean isDuringFlush) {
         JtaTransactionManager manager = context.getBean(JtaTransactionManager.class);
-        TransactionStatus transaction = manager.getTransaction(null);
-        boolean isDuringFlush = statementTime.equals("during the flush");
-        boolean hasSession = !statementTime.equals("without a session");
-        if (!isDuringFlush) {
-            plainTemplate.execute("SELECT 1");
-        }
-        manager.getTransactionManager().getTransaction().registerSynchronization(
-                new EntityManagerFactoryCheck.BeforeCompletion(() -> {
-                    if (isDuringFlush) {
-                        plainTemplate.execute("SELECT 1");
+        assertRefused("DriverManagerDataSource is outside this transaction",
+                () -> new TransactionTemplate(manager).executeWithoutResult(status -> {
+                    if (!isDuringFlush) {
+                        plainTemplate.update(INSERT_SQL);
                     }
-                    if (hasSession) {
-                        context.getBean(XalogNodes.class).getSession("inventory")
-                                .increment(sailing.getBytes(UTF_8), -1);
-                    }
+                    assertDoesNotThrow(() -> manager.getTransactionManager().getTransaction().registerSynchronization(
+                            new EntityManagerFactoryCheck.BeforeCompletion(() -> {
+                                if (isDuringFlush) {
+                                    plainTemplate.update(INSERT_SQL);
+                                }
+                                context.getBean(XalogNodes.class).getSession("inventory")
+                                        .increment(sailing.getBytes(UTF_8), -1);
+                            })));
                 }));
-        if (hasSession) {
-            assertRefused("DriverManagerDataSource is outside this transaction", () -> manager.commit(transaction));
-        } else {
-            manager.commit(transaction);
-        }
+        assertOutcome(0);
+    }
+
+    /** The starter learns of a scope in such a transaction only at getSession. */
+    @Test
+    void transactionThatJtaBeganRollsBackAfterItHasUsedASourceThatIsInNoBean() throws Exception {
+        JtaTransactionManager manager = context.getBean(JtaTransactionManager.class);
+        manager.getUserTransaction().begin();
+        new TransactionTemplate(manager).executeWithoutResult(status -> {
+            plainTemplate.execute("SELECT 1");
+            context.getBean(XalogNodes.class).getSession("inventory").increment(sailing.getBytes(UTF_8), -1);
+        });
+        assertThrows(RollbackException.class, manager.getUserTransaction()::commit);
         assertOutcome(0);
     }
 
@@ -609,12 +618,23 @@ class DatabaseSafetyTest extends DatabaseFixture {
     }
 
     @Test
-    void knownBugStatementBeforeTheFirstSessionCommitsAlone() {
+    void statementBeforeTheFirstSessionGetsNoConnectionOfASourceThatIsInNoBean() {
         assertRefused("DriverManagerDataSource is outside this transaction", () -> new TransactionTemplate(
                 context.getBean(JtaTransactionManager.class)).executeWithoutResult(status -> {
                     plainTemplate.update(INSERT_SQL);
                     context.getBean(XalogNodes.class).getSession("inventory").increment(sailing.getBytes(UTF_8), -1);
                 }));
+        assertOutcome(0);
+    }
+
+    @Test
+    void knownBugStatementOnADirectConnectionCommitsAlone() {
+        assertThrows(IllegalStateException.class, () -> bookSlot(context, () -> {
+            try (Connection connection = plainTemplate.getDataSource().getConnection()) {
+                connection.createStatement().executeUpdate(INSERT_SQL);
+            }
+            throw new IllegalStateException("the booking fails");
+        }));
         assertCounters(sailing, 1, 0);
         assertThrows(AssertionFailedError.class, () -> assertOutcome(0),
                 "journal/bugs/hidden-data-source-commits-alone.md appears to be fixed");

@@ -8,6 +8,7 @@ import com.atomikos.recovery.xa.XARecoveryManager;
 import io.xalog.client.ManagerAdapter;
 import io.xalog.client.XalogXid;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.PostgresDecisions;
 import java.lang.System.Logger.Level;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -51,12 +52,13 @@ final class GuardedRecoveryManager extends XARecoveryManager {
     public boolean recover(XAResource resource, long startMillis, Collection<PendingTransactionRecord> committing,
             Collection<PendingTransactionRecord> inDoubt, String resourceName) throws XAException, LogReadException {
         Set<XID> listedXids = new HashSet<>();
+        XAResource target = PostgresDecisions.wrapResource(resource);
         InvocationHandler handler = (proxy, method, arguments) -> {
             if (method.getName().equals("rollback")) {
                 checkRollback(new XID((Xid) arguments[0]), resourceName);
             }
             try {
-                Object result = method.invoke(resource, arguments);
+                Object result = method.invoke(target, arguments);
                 if (result instanceof Xid[] xids) {
                     Stream.of(xids).map(XID::new).forEach(listedXids::add);
                 }

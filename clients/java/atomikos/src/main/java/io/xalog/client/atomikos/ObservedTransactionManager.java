@@ -32,7 +32,8 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
 
     @Override
     public CompositeTransaction createCompositeTransaction(long timeout) {
-        return createObservedTransaction(() -> manager.createCompositeTransaction(timeout));
+        return RepeatingCompletion.wrapTransaction(
+                createObservedTransaction(() -> manager.createCompositeTransaction(timeout)));
     }
 
     @Override
@@ -48,7 +49,8 @@ record ObservedTransactionManager(CompositeTransactionManager manager, Runnable 
     }
 
     @Override
-    public void resume(CompositeTransaction transaction) {
+    public void resume(CompositeTransaction wrapper) {
+        CompositeTransaction transaction = (CompositeTransaction) RepeatingCompletion.unwrapTransaction(wrapper);
         manager.resume(transaction);
         SUSPENSION_COUNTS.merge(transaction, -1, Integer::sum);
         listener.run();

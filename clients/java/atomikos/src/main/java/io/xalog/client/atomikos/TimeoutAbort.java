@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.transaction.xa.XAResource;
@@ -23,6 +24,12 @@ import javax.transaction.xa.XAResource;
  */
 final class TimeoutAbort implements FSMEnterListener {
     private static final System.Logger LOGGER = System.getLogger(TimeoutAbort.class.getName());
+    private static final long CHECK_INTERVAL_MILLIS = 1000;
+    private static final Executor THREAD_STARTER = task -> {
+        Thread thread = new Thread(task, "xalog-timeout-abort");
+        thread.setDaemon(true);
+        thread.start();
+    };
 
     private final BranchResources resources;
     private final Map<XAResource, CompletableFuture<Void>> aborts = new IdentityHashMap<>();
@@ -74,11 +81,41 @@ final class TimeoutAbort implements FSMEnterListener {
         if (isCompleting || aborts.containsKey(resource)) {
             return;
         }
-        aborts.put(resource, CompletableFuture.runAsync(() -> PostgresBranches.abortBranch(resource), task -> {
-            Thread thread = new Thread(task, "xalog-timeout-abort");
-            thread.setDaemon(true);
-            thread.start();
-        }));
+        CompletableFuture<Void> abort =
+                CompletableFuture.runAsync(() -> PostgresBranches.abortBranch(resource), THREAD_STARTER);
+        aborts.put(resource, abort);
+        scheduleCheck(resource, abort, PostgresBranches.XA_CALL_TIMEOUT_MILLIS);
+    }
+
+    private void scheduleCheck(XAResource resource, CompletableFuture<Void> abort, long delayMillis) {
+        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, task -> {
+            if (!abort.isDone()) {
+                THREAD_STARTER.execute(task);
+            }
+        }).execute(() -> releaseBlockedThread(resource, abort));
+    }
+
+    /**
+     * The application cannot reach its completion while it waits for the abort, or for a silent server ahead of the
+     * abort. An unused connection stays open, because the pool would lend it even if it were closed.
+     */
+    private synchronized void releaseBlockedThread(XAResource resource, CompletableFuture<Void> abort) {
+        if (isCompleting || abort.isDone()) {
+            return;
+        }
+        if (PostgresBranches.hasWaitingThread(resource)) {
+            closeConnection(resource);
+        } else {
+            scheduleCheck(resource, abort, CHECK_INTERVAL_MILLIS);
+        }
+    }
+
+    private static void closeConnection(XAResource resource) {
+        try {
+            PostgresBranches.abortConnection(resource);
+        } catch (SQLException | IllegalStateException failure) {
+            LOGGER.log(Level.WARNING, "cannot close the PostgreSQL connection of a timed-out transaction", failure);
+        }
     }
 
     /** An unfinished abort must not reach the connection's next transaction, so its connection is closed. */
@@ -86,11 +123,7 @@ final class TimeoutAbort implements FSMEnterListener {
         try {
             abort.orTimeout(PostgresBranches.XA_CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
         } catch (CompletionException failure) {
-            try {
-                PostgresBranches.abortConnection(resource);
-            } catch (SQLException | IllegalStateException closeFailure) {
-                failure.addSuppressed(closeFailure);
-            }
+            closeConnection(resource);
             LOGGER.log(Level.WARNING, "cannot abort the PostgreSQL branch of a timed-out transaction", failure);
         }
     }

@@ -3,11 +3,10 @@ package io.xalog.client.jdbc;
 import io.xalog.client.ManagerAdapter;
 import java.lang.reflect.Field;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -98,6 +97,13 @@ public final class PostgresBranches {
         }
     }
 
+    /** Whether a thread waits for another one's call on the connection of resource. */
+    public static boolean hasWaitingThread(XAResource resource) {
+        return listConnections(resource).map(connection -> callMethod(connection, "getQueryExecutor"))
+                .anyMatch(executor -> readField(executor, executor.getClass().getSuperclass(), "lock")
+                        instanceof ReentrantLock lock && lock.hasQueuedThreads());
+    }
+
     /**
      * Limits the wait for each response on the connection of resource, unless it has a network timeout. A server that
      * has lost its power resets no connection. Returns whether it set one. pgjdbc closes a connection that times out.
@@ -128,23 +134,19 @@ public final class PostgresBranches {
     }
 
     /**
-     * Lets a connection that only recovery uses decide xid. pgjdbc refuses that in the transaction that a pool's
-     * initial SQL may have left open. It also lists the branches of each role that the connection's is a member of, but
-     * PostgreSQL lets only the owner decide one.
+     * Lets a connection that only recovery uses decide a branch. pgjdbc refuses that in the transaction that a pool's
+     * initial SQL may have left open.
      */
-    public static void prepareForDecision(XAResource resource, Xid xid) throws SQLException {
-        Base64.Encoder encoder = Base64.getEncoder();
-        String name = xid.getFormatId() + "_" + encoder.encodeToString(xid.getGlobalTransactionId()) + "_"
-                + encoder.encodeToString(xid.getBranchQualifier());
+    public static void prepareForDecision(XAResource resource) throws SQLException {
         for (Connection connection : listConnections(resource).toList()) {
             connection.setAutoCommit(true);
-            try (PreparedStatement statement = connection.prepareStatement("SELECT set_config('role', owner::text,"
-                    + " false) FROM pg_catalog.pg_prepared_xacts WHERE gid = ? AND owner <> current_user"
-                    + " AND current_setting('is_superuser') = 'off'")) {
-                statement.setString(1, name);
-                statement.execute();
-            }
         }
+    }
+
+    /** Returns null unless resource has a connection, and neither an unprepared branch nor a transaction. */
+    static Connection findIdleConnection(XAResource resource) {
+        return !hasNoBranch(resource) ? null
+                : listConnections(resource).filter(connection -> hasState(connection, "IDLE")).findFirst().orElse(null);
     }
 
     /**
@@ -194,11 +196,11 @@ public final class PostgresBranches {
         return listDriverResources(resource).map(driver -> (Connection) readField(driver, driver.getClass(), "conn"));
     }
 
-    private static Object readField(XAResource driver, Class<?> declaringClass, String name) {
+    private static Object readField(Object owner, Class<?> declaringClass, String name) {
         try {
             Field field = declaringClass.getDeclaredField(name);
             field.setAccessible(true);
-            return ResourceWrappers.readField(field, driver);
+            return ResourceWrappers.readField(field, owner);
         } catch (NoSuchFieldException exception) {
             throw buildAccessError(name, exception);
         }

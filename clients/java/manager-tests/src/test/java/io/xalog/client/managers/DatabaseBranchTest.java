@@ -72,17 +72,27 @@ class DatabaseBranchTest extends DatabaseFixture {
     }
 
     @Test
-    void knownBugSecondBorrowWaitsForTheAbortOnAPausedServer() throws Exception {
-        String hasEnded = runSteps(Manager.ATOMIKOS, "set-short-timeout set-short-borrow-timeout begin write-node"
-                + " borrow-from-atomikos insert pause-backend-during-borrow", "");
-        expectFailure("timeout-abort-blocks-second-borrow", () -> assertEquals("true", hasEnded));
-        assertEquals("false", hasEnded);
+    void secondBorrowOnAPausedServerEndsAfterTheTimeout() throws Exception {
+        assertEquals("true", runSteps(Manager.ATOMIKOS, "set-short-timeout set-short-borrow-timeout begin write-node"
+                + " borrow-from-atomikos insert pause-backend-during-borrow", ""));
     }
 
     @Test
-    void knownBugBorrowWithASilentLoginOutlastsTheTimeout() throws Exception {
-        String hasEnded = runSteps("report-borrow-with-silent-login");
-        expectFailure("borrow-waits-for-silent-login", () -> assertEquals("true", hasEnded));
+    void statementOnAPausedServerEndsAfterTheAtomikosTimeout() throws Exception {
+        assertEquals("true", runSteps(Manager.ATOMIKOS,
+                "set-short-timeout begin write-node borrow-from-atomikos report-insert-with-paused-backend", ""));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void borrowWithASilentLoginEndsAtTheTimeout() throws Exception {
+        assertEquals("true", runSteps("report-borrow-with-silent-login"));
+    }
+
+    @Test
+    void knownBugBorrowWithFlushOnCloseOutlastsTheTimeout() throws Exception {
+        String hasEnded = runSteps("flush-on-close report-borrow-with-silent-login");
+        expectFailure("borrower-still-logs-in", () -> assertEquals("true", hasEnded));
         assertEquals("false", hasEnded);
     }
 
@@ -234,11 +244,9 @@ class DatabaseBranchTest extends DatabaseFixture {
     }
 
     @Test
-    void knownBugAtomikosCommitThatRacedWithSetRollbackOnlyNeedsARollback() throws Exception {
-        int status =
-                Integer.parseInt(runSteps(Manager.ATOMIKOS, "begin write-node commit-during-set-rollback-only", ""));
-        expectFailure("atomikos-commit-races-rollback-only", () -> assertEquals(Status.STATUS_NO_TRANSACTION, status));
-        assertEquals(Status.STATUS_MARKED_ROLLBACK, status);
+    void atomikosCommitThatRacedWithSetRollbackOnlyRollsBack() throws Exception {
+        assertEquals(Integer.toString(Status.STATUS_NO_TRANSACTION),
+                runSteps(Manager.ATOMIKOS, "begin write-node commit-during-set-rollback-only", ""));
         assertEquals(List.of(0L, 0L), readCounters());
     }
 

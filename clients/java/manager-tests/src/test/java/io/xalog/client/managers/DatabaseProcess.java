@@ -63,9 +63,7 @@ import java.util.stream.Stream;
 import javax.sql.ConnectionEventListener;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
-import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
-import javax.transaction.xa.Xid;
 import org.apache.derby.jdbc.EmbeddedXADataSource;
 import org.apache.tomcat.dbcp.dbcp2.managed.BasicManagedDataSource;
 import org.h2.jdbcx.JdbcDataSource;
@@ -102,6 +100,7 @@ final class DatabaseProcess {
     private int borrowTimeoutSeconds = 30;
     private boolean isRecoveryEnabled = true;
     private boolean isAutoCommitEnabled = true;
+    private boolean flushesOnClose;
     private String initialSql = "";
     private Thread poolCloser;
     private SessionFactory hibernateFactory;
@@ -158,10 +157,14 @@ final class DatabaseProcess {
         Runtime.getRuntime().halt(0);
     }
 
-    /** "interpose-A" runs the step A in an interposed synchronization. */
+    /** "interpose-A" runs the step A in an interposed synchronization. "sql:A" executes A, with ~ for a space. */
     private void runStep(String step) throws Exception {
         if (step.startsWith("interpose-")) {
             runBeforeCompletion(() -> runStep(step.substring("interpose-".length())));
+            return;
+        }
+        if (step.startsWith("sql:")) {
+            statement.execute(step.substring("sql:".length()).replace('~', ' '));
             return;
         }
         switch (step) {
@@ -201,6 +204,7 @@ final class DatabaseProcess {
             case "use-other-driver" -> providerClass = OtherDataSource.class;
             case "use-plain-driver" -> providerClass = Driver.class;
             case "use-one-connection" -> maxPoolSize = 1;
+            case "flush-on-close" -> flushesOnClose = true;
             case "disable-recovery" -> isRecoveryEnabled = false;
             case "bypass-pool" -> statement = statement.getConnection().unwrap(BaseConnection.class).createStatement();
             case "fill-pool" -> {
@@ -220,6 +224,7 @@ final class DatabaseProcess {
             case "pause-backend-during-abort" -> pauseBackendUntil("assert-no-network-timeout");
             case "pause-backend-during-rollback" -> pauseBackendUntil("rollback-with-any-error");
             case "pause-backend-during-borrow" -> pauseBackendUntil("report-second-borrow");
+            case "report-insert-with-paused-backend" -> System.out.println("result " + tryInsertWithPausedBackend());
             case "report-second-borrow" -> System.out.println("result " + trySecondBorrow());
             case "rollback-with-any-error" -> {
                 try {
@@ -382,7 +387,7 @@ final class DatabaseProcess {
 
     private AgroalDataSource createAgroalPool(TransactionIntegration integration) throws SQLException {
         return AgroalDataSource.from(new AgroalDataSourceConfigurationSupplier().connectionPoolConfiguration(
-                settings -> settings.maxSize(maxPoolSize).recoveryEnable(isRecoveryEnabled)
+                settings -> settings.maxSize(maxPoolSize).recoveryEnable(isRecoveryEnabled).flushOnClose(flushesOnClose)
                         .transactionIntegration(integration)
                         .connectionFactoryConfiguration(factory -> factory.connectionProviderClass(providerClass)
                                 .autoCommit(isAutoCommitEnabled).initialSql(initialSql)
@@ -393,39 +398,6 @@ final class DatabaseProcess {
         Properties properties = new Properties();
         properties.put(TransactionalDriver.XADataSource, source);
         return new TransactionalDriver().connect(TransactionalDriver.arjunaDriver, properties);
-    }
-
-    /** Only the first TMSUSPEND in the JVM succeeds. */
-    private static final class SuspendableResource extends HookResource {
-        private static final long serialVersionUID = 1L;
-        private static int suspendedCount;
-        private static int suspensionAttemptCount;
-
-        SuspendableResource() {
-            super(null, null);
-        }
-
-        @Override
-        public void start(Xid xid, int flags) {
-            if (flags == TMRESUME) {
-                suspendedCount--;
-            }
-        }
-
-        @Override
-        public void end(Xid xid, int flags) throws XAException {
-            if (flags == TMSUSPEND) {
-                if (++suspensionAttemptCount > 1) {
-                    throw new XAException(XAException.XAER_INVAL);
-                }
-                suspendedCount++;
-            }
-        }
-
-        @Override
-        public boolean isSameRM(XAResource other) {
-            return other == this;
-        }
     }
 
     /** The state handler's monitor stops the commit after it has read that handler. Prints the thread's status. */
@@ -446,12 +418,8 @@ final class DatabaseProcess {
             return null;
         })).start();
         monitorEntry.join();
-        assertThrows(Exception.class, manager::commit);
-        int status = manager.getStatus();
-        if (status != Status.STATUS_NO_TRANSACTION) {
-            manager.rollback();
-        }
-        System.out.println("result " + status);
+        assertThrows(RollbackException.class, manager::commit);
+        System.out.println("result " + manager.getStatus());
     }
 
     private static AtomikosDataSourceBean createAtomikosPool(XADataSource source) {
@@ -586,6 +554,20 @@ final class DatabaseProcess {
             assertThrows(SQLException.class, lastAtomikosPool::getConnection);
             return true;
         }).completeOnTimeout(false, 30, TimeUnit.SECONDS).get();
+    }
+
+    /** Returns whether a statement that gets no response ends within 50 s, twice the sum of both timeouts. */
+    private boolean tryInsertWithPausedBackend() throws Exception {
+        String backendPid = Integer.toString(statement.getConnection().unwrap(BaseConnection.class).getBackendPID());
+        new ProcessBuilder("kill", "-STOP", backendPid).start().waitFor();
+        try {
+            return CompletableFuture.supplyAsync(() -> {
+                assertThrows(SQLException.class, () -> runStep("insert"));
+                return true;
+            }).completeOnTimeout(false, 50, TimeUnit.SECONDS).get();
+        } finally {
+            new ProcessBuilder("kill", "-CONT", backendPid).start().waitFor();
+        }
     }
 
     /** Closes pooledConnection, stops its server process, and runs step once the timeout's abort waits for that. */

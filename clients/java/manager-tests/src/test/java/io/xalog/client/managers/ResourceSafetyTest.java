@@ -1,6 +1,5 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -285,12 +284,11 @@ class ResourceSafetyTest extends DatabaseFixture {
     }
 
     @Test
-    void knownBugCommitThatAtomikosRepeatsHasNoTimeout() throws Exception {
+    void commitThatAtomikosRepeatsHasATimeout() throws Exception {
         jvmOptions.add("-Dtest.maxTimeoutMillis=3600000");
         String timeoutMillis = runSteps(Manager.ATOMIKOS,
                 "begin write-node enlist-failing-commit insert commit-with-any-hazard wait-for-input", "");
-        assertTrue(timeoutMillis.matches("\\d+"), timeoutMillis);
-        expectFailure("silent-postgresql-blocks-other-pools", () -> assertEquals("20000", timeoutMillis));
+        assertEquals("20000", timeoutMillis);
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
 import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeManager;
 import com.arjuna.ats.arjuna.coordinator.abstractrecord.RecordTypeMap;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
+import com.arjuna.ats.internal.jta.resources.arjunacore.XAResourceRecord;
 import jakarta.transaction.Synchronization;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
+import javax.transaction.xa.XAResource;
 
 /** The private state of Narayana that the client needs. The constructor fails if a release has changed it. */
 final class NarayanaFields {
@@ -24,6 +26,7 @@ final class NarayanaFields {
     private final VarHandle statusLock = findField(StateManager.class, "synchronizationLock");
     private final VarHandle synchronizationRecords = findField(TwoPhaseCoordinator.class, "_synchs");
     private final VarHandle synchronization = findField(SynchronizationImple.class, "_theSynch");
+    private final VarHandle recordResource = findField(XAResourceRecord.class, "_theXAResource");
 
     static VarHandle findField(Class<?> owner, String name) {
         try {
@@ -31,7 +34,8 @@ final class NarayanaFields {
                     .unreflectVarHandle(owner.getDeclaredField(name));
         } catch (ReflectiveOperationException exception) {
             throw new IllegalStateException(
-                    "cannot access " + owner.getSimpleName() + "." + name + "; use Narayana 7.3", exception);
+                    "cannot access " + owner.getSimpleName() + "." + name + "; use Narayana 7.3 and Agroal 3.2",
+                    exception);
         }
     }
 
@@ -56,6 +60,10 @@ final class NarayanaFields {
                 synchronization.set(holder, decorator.apply((Synchronization) synchronization.get(holder)));
             }
         }
+    }
+
+    void setResource(XAResourceRecord record, XAResource resource) {
+        recordResource.set(record, resource);
     }
 
     /** Returns a TwoPhaseOutcome. */

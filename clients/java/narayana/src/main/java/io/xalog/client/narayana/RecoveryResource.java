@@ -1,6 +1,7 @@
 package io.xalog.client.narayana;
 
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.PostgresDecisions;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -113,8 +114,8 @@ final class RecoveryResource implements XAResource {
     @Override
     public void commit(Xid xid, boolean onePhase) throws XAException {
         callDatabase(resource -> {
-            PostgresBranches.prepareForDecision(resource, xid);
-            resource.commit(xid, onePhase);
+            PostgresBranches.prepareForDecision(resource);
+            PostgresDecisions.wrapResource(resource).commit(xid, onePhase);
             return null;
         });
     }
@@ -122,8 +123,8 @@ final class RecoveryResource implements XAResource {
     @Override
     public void rollback(Xid xid) throws XAException {
         callDatabase(resource -> {
-            PostgresBranches.prepareForDecision(resource, xid);
-            resource.rollback(xid);
+            PostgresBranches.prepareForDecision(resource);
+            PostgresDecisions.wrapResource(resource).rollback(xid);
             return null;
         });
     }

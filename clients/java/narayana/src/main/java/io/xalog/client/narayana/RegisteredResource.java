@@ -2,6 +2,7 @@ package io.xalog.client.narayana;
 
 import com.google.common.collect.MapMaker;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.PostgresDecisions;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -61,7 +62,7 @@ record RegisteredResource(XAResource target) implements XAResource {
     @Override
     public void commit(Xid xid, boolean onePhase) throws XAException {
         callWithTimeout(target, () -> {
-            target.commit(xid, onePhase);
+            PostgresDecisions.wrapResource(target).commit(xid, onePhase);
             return null;
         });
     }
@@ -69,7 +70,7 @@ record RegisteredResource(XAResource target) implements XAResource {
     @Override
     public void rollback(Xid xid) throws XAException {
         callWithTimeout(target, () -> {
-            target.rollback(xid);
+            PostgresDecisions.wrapResource(target).rollback(xid);
             return null;
         });
     }

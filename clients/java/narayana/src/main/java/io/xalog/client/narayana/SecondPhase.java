@@ -7,6 +7,7 @@ import com.arjuna.ats.arjuna.coordinator.RecordList;
 import com.arjuna.ats.arjuna.coordinator.TwoPhaseOutcome;
 import com.arjuna.ats.internal.jta.resources.arjunacore.XAResourceRecord;
 import io.xalog.client.FleetResources;
+import io.xalog.client.jdbc.PostgresDecisions;
 import io.xalog.client.log.DecisionLog;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import javax.transaction.xa.XAResource;
 
 /**
  * The second phase of one running transaction, on the thread that completes it. The log has the transaction's record
@@ -87,7 +89,7 @@ final class SecondPhase {
 
     /** reversibleBranches has all branches if no participant can have committed yet, and is otherwise null. */
     private int commitBranch(XAResourceRecord branch, List<XAResourceRecord> reversibleBranches) {
-        int outcome = branch.topLevelCommit();
+        int outcome = sendCommit(branch);
         if (reversibleBranches != null && BranchReport.wasRolledBackBeforeCommit(branch) && tryRemoveDecision()) {
             return reverseCommit(reversibleBranches);
         }
@@ -97,6 +99,17 @@ final class SecondPhase {
             fields.setHeuristicDecision(action, TwoPhaseOutcome.HEURISTIC_HAZARD);
         }
         return correctedOutcome;
+    }
+
+    /** The branch needs its own resource again when Narayana saves it. */
+    private int sendCommit(XAResourceRecord branch) {
+        XAResource resource = (XAResource) branch.value();
+        fields.setResource(branch, PostgresDecisions.wrapResource(resource));
+        try {
+            return branch.topLevelCommit();
+        } finally {
+            fields.setResource(branch, resource);
+        }
     }
 
     /** Awaits the sync, or a replay after a crash would commit the branches that missed their rollback. */

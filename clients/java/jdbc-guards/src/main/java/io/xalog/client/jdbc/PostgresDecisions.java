@@ -1,0 +1,140 @@
+package io.xalog.client.jdbc;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.util.Base64;
+import java.util.Set;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+
+/**
+ * For the managers' adapters: decides prepared PostgreSQL branches regardless of their session's settings. With
+ * statement_timeout, COMMIT PREPARED stops waiting for the synchronous standby and still succeeds, so the manager would
+ * delete its record of a commit that a failover loses. And only a branch's owner may decide it, which is another role
+ * after SET LOCAL ROLE.
+ */
+public final class PostgresDecisions {
+    /** The SQLSTATEs of the warnings about a cancelled wait, whose texts depend on the server's locale. */
+    private static final Set<String> CANCELLED_WAIT_STATES = Set.of("01000", "57P01");
+    private static final String SETTINGS_SQL = "SELECT current_setting('statement_timeout'), current_setting('role'),"
+            + " (SELECT owner::text FROM pg_catalog.pg_prepared_xacts WHERE gid = ? AND owner <> current_user"
+            + " AND current_setting('is_superuser') = 'off')";
+
+    private record Settings(String statementTimeout, String role) {
+        void applyTo(Connection connection) throws SQLException {
+            runQuery(connection, "SELECT set_config('statement_timeout', ?, false), set_config('role', ?, false)",
+                    statementTimeout, role);
+        }
+    }
+
+    private PostgresDecisions() {
+    }
+
+    /** Returns resource itself unless it is or wraps one of pgjdbc. */
+    public static XAResource wrapResource(XAResource resource) {
+        InvocationHandler handler = (proxy, method, arguments) -> {
+            boolean isDecision = method.getName().equals("rollback")
+                    || method.getName().equals("commit") && arguments[1].equals(false);
+            // On a connection that is in use, the driver refuses the call, or rolls back an unprepared branch.
+            Connection connection = isDecision ? PostgresBranches.findIdleConnection(resource) : null;
+            return connection == null ? callMethod(resource, method, arguments)
+                    : decideBranch(connection, resource, method, arguments);
+        };
+        return !PostgresBranches.isPostgresBranch(resource) ? resource : (XAResource) Proxy.newProxyInstance(
+                PostgresDecisions.class.getClassLoader(), new Class<?>[] {XAResource.class}, handler);
+    }
+
+    private static Object callMethod(XAResource resource, Method method, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(resource, arguments);
+        } catch (InvocationTargetException exception) {
+            throw exception.getCause();
+        }
+    }
+
+    private static Object decideBranch(Connection connection, XAResource resource, Method method, Object[] arguments)
+            throws Throwable {
+        Settings ownSettings = null;
+        try {
+            String[] row = runQuery(connection, SETTINGS_SQL, buildName((Xid) arguments[0]));
+            Settings currentSettings = new Settings(row[0], row[1]);
+            Settings decisionSettings = new Settings("0", row[2] == null ? row[1] : row[2]);
+            if (!decisionSettings.equals(currentSettings)) {
+                decisionSettings.applyTo(connection);
+                ownSettings = currentSettings;
+            }
+            connection.clearWarnings();
+            callMethod(resource, method, arguments);
+            if (method.getName().equals("commit")) {
+                checkReplication(connection);
+            }
+            return null;
+        } catch (SQLException failure) {
+            throw new XAException(XAException.XAER_RMFAIL).initCause(failure);
+        } finally {
+            if (ownSettings != null) {
+                restoreSettings(connection, ownSettings);
+            }
+        }
+    }
+
+    /** An operator's pg_cancel_backend also ends the wait. */
+    private static void checkReplication(Connection connection) throws SQLException {
+        for (SQLWarning warning = connection.getWarnings(); warning != null; warning = warning.getNextWarning()) {
+            if (CANCELLED_WAIT_STATES.contains(String.valueOf(warning.getSQLState()))) {
+                throw new SQLException("PostgreSQL has committed the branch with a warning, so its standby may lack the"
+                        + " commit: " + warning.getMessage());
+            }
+        }
+    }
+
+    /** The connection's next user must not get another role. The decision's result stands either way. */
+    private static void restoreSettings(Connection connection, Settings settings) {
+        try {
+            settings.applyTo(connection);
+        } catch (SQLException failure) {
+            try {
+                connection.abort(Runnable::run);
+            } catch (SQLException unreachable) {
+                // pgjdbc throws it only for a null executor.
+            }
+        }
+    }
+
+    /** As pgjdbc encodes it. */
+    private static String buildName(Xid xid) {
+        Base64.Encoder encoder = Base64.getEncoder();
+        return xid.getFormatId() + "_" + encoder.encodeToString(xid.getGlobalTransactionId()) + "_"
+                + encoder.encodeToString(xid.getBranchQualifier());
+    }
+
+    /** Returns the only row, and leaves no transaction open. */
+    private static String[] runQuery(Connection connection, String sql, String... parameters) throws SQLException {
+        boolean wasAutoCommit = connection.getAutoCommit();
+        connection.setAutoCommit(true);
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+                statement.setString(index + 1, parameters[index]);
+            }
+            ResultSet result = statement.executeQuery();
+            result.next();
+            String[] row = new String[result.getMetaData().getColumnCount()];
+            for (int index = 0; index < row.length; index++) {
+                row[index] = result.getString(index + 1);
+            }
+            return row;
+        } finally {
+            if (!connection.isClosed()) {
+                connection.setAutoCommit(wasAutoCommit);
+            }
+        }
+    }
+}

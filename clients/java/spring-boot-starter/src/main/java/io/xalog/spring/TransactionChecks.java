@@ -33,8 +33,8 @@ final class TransactionChecks implements DisposableBean {
     /** Null without JPA. */
     private final EntityChangeCheck changeCheck = unitCheck == null ? null : new EntityChangeCheck(unitCheck, registry);
     /** Null without JPA or Hibernate. */
-    private final UnflushedEntityCheck unflushedCheck =
-            unitCheck == null || !OptionalLibraries.HAS_HIBERNATE ? null : new UnflushedEntityCheck(unitCheck, registry);
+    private final UnflushedEntityCheck unflushedCheck = unitCheck == null || !OptionalLibraries.HAS_HIBERNATE
+            ? null : new UnflushedEntityCheck(unitCheck, registry);
     /** Not a bean, which Spring Boot would add to every manager. */
     private final TransactionExecutionListener listener = new BeginListener();
     private final Consumer<Uid> jtaBeginListener = this::recordBegin;

@@ -140,8 +140,8 @@ final class UnflushedEntityCheck {
                 return;
             }
             List<SessionImplementor> ownSessions = JoinedSessions.listJoinedSessions(transaction);
-            List<SessionImplementor> flushedSessions =
-                    ownSessions.stream().filter(session -> session.getHibernateFlushMode() != FlushMode.MANUAL).toList();
+            List<SessionImplementor> flushedSessions = ownSessions.stream()
+                    .filter(session -> session.getHibernateFlushMode() != FlushMode.MANUAL).toList();
             Set<SessionImplementor> sessions = new LinkedHashSet<>(ownSessions);
             sessions.addAll(JoinedSessions.listBoundSessions(unitCheck));
             outerTransactions.forEach(outer -> sessions.addAll(listOuterSessions(outer)));

@@ -216,7 +216,7 @@ pub(crate) async fn serve_subscription(State(node): State<Arc<ServerState>>, cal
         let (chunks, stream) = subscription.read_response(stream).await?;
         let reservation = subscription.page_reservation.clone();
         let chunks = stream::iter(chunks).map(move |chunk| {
-            reservation.iter().for_each(|reservation| reservation.record_progress());
+            reservation.iter().for_each(|reservation| reservation.record_progress(chunk.len()));
             Ok(chunk)
         });
         Ok(Some((chunks, (subscription, stream))))

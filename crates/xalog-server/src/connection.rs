@@ -59,6 +59,10 @@ impl CloseSignal {
         Arc::new(Self { client_address, is_closed: AtomicBool::new(false), waker: AtomicWaker::new() })
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
     pub fn close_connection(&self, reason: &str) {
         if !self.is_closed.swap(true, Relaxed) {
             tracing::warn!(client = %self.client_address, reason, "closing a connection");
@@ -104,7 +108,7 @@ impl<Info> Connection<Info> {
     fn fail_if_closed<T>(&self, context: &Context<'_>, result: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
         if let Some(signal) = self.close_signal.as_ref().filter(|_| result.is_pending()) {
             signal.waker.register(context.waker());
-            if signal.is_closed.load(Relaxed) {
+            if signal.is_closed() {
                 return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
             }
         }

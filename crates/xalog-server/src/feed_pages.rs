@@ -1,9 +1,6 @@
 //! The memory of the change feed's large pages, and the division of a page into the chunks that the transport gets.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use prost::{
@@ -26,29 +23,34 @@ const CHUNK_BYTES: usize = 128 << 10;
 /// Of `SubscribeResponse.commits_fragment`.
 const FRAGMENT_FIELD_NUMBER: u32 = 5;
 /// A consumer that has taken no chunk for this long loses its connection if another one needs its page's memory.
-const PAGE_STALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// See [`LargePageBudget::stall_timeout`].
-const MAX_PAGE_STALL_TIMEOUT: Duration = Duration::from_secs(160);
+const PAGE_STALL_TIMEOUT: Duration = Duration::from_secs(160);
+/// So does one that takes longer than this for [`RATE_SAMPLE_BYTES`], unless its page is protected.
+const RATE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(5);
+const RATE_SAMPLE_BYTES: usize = 2 << 20;
+/// The oldest pages are protected up to this total, or slow consumers would disconnect each other forever. The rest of
+/// the budget has room for the largest commit, so slow consumers cannot block a fast one.
+const PROTECTED_BYTES: usize = LARGE_PAGE_BUDGET_BYTES / 2;
+
+struct PageProgress {
+    chunk_time: Instant,
+    sample_start_time: Instant,
+    sample_byte_count: usize,
+}
 
 pub(crate) struct PageReservation {
     permit: OwnedSemaphorePermit,
     close_signal: Arc<CloseSignal>,
-    progress_time: Mutex<Instant>,
-    is_evicted: AtomicBool,
-    stall_timeout: Arc<Mutex<Duration>>,
-}
-
-impl Drop for PageReservation {
-    fn drop(&mut self) {
-        if !*self.is_evicted.get_mut() {
-            *self.stall_timeout.lock() = PAGE_STALL_TIMEOUT;
-        }
-    }
+    progress: Mutex<PageProgress>,
 }
 
 impl PageReservation {
-    pub fn record_progress(&self) {
-        *self.progress_time.lock() = Instant::now();
+    pub fn record_progress(&self, byte_count: usize) {
+        let mut progress = self.progress.lock();
+        progress.chunk_time = Instant::now();
+        progress.sample_byte_count += byte_count;
+        if progress.sample_byte_count >= RATE_SAMPLE_BYTES {
+            (progress.sample_start_time, progress.sample_byte_count) = (progress.chunk_time, 0);
+        }
     }
 }
 
@@ -56,24 +58,43 @@ pub(crate) struct LargePageBudget {
     bytes: Arc<Semaphore>,
     /// Oldest first.
     reservations: Mutex<Vec<Weak<PageReservation>>>,
-    /// Doubles with each eviction until a page ends without one. Otherwise consumers that take longer for a chunk
-    /// would disconnect each other forever.
-    stall_timeout: Arc<Mutex<Duration>>,
 }
 
 impl Default for LargePageBudget {
     fn default() -> Self {
-        Self {
-            bytes: Semaphore::new(LARGE_PAGE_BUDGET_BYTES).into(),
-            reservations: Mutex::default(),
-            stall_timeout: Arc::new(PAGE_STALL_TIMEOUT.into()),
-        }
+        Self { bytes: Semaphore::new(LARGE_PAGE_BUDGET_BYTES).into(), reservations: Mutex::default() }
     }
 }
 
+/// Selects stalled and then slow consumers, until their pages have `missing_bytes`. `reservations` has the oldest first.
+fn select_evictions(
+    reservations: &[Weak<PageReservation>],
+    mut missing_bytes: usize,
+) -> Vec<Arc<PageReservation>> {
+    let (mut stalled, mut slow, mut older_bytes) = (Vec::new(), Vec::new(), 0);
+    for reservation in reservations.iter().filter_map(Weak::upgrade) {
+        let PageProgress { chunk_time, sample_start_time, .. } = *reservation.progress.lock();
+        let is_oldest = older_bytes == 0;
+        older_bytes += reservation.permit.num_permits();
+        let is_protected = is_oldest || older_bytes <= PROTECTED_BYTES;
+        if chunk_time.elapsed() >= PAGE_STALL_TIMEOUT {
+            stalled.push(reservation);
+        } else if !is_protected && sample_start_time.elapsed() >= RATE_SAMPLE_TIMEOUT {
+            slow.push(reservation);
+        }
+    }
+    let is_needed = |reservation: &Arc<PageReservation>| {
+        let is_needed = missing_bytes > 0;
+        missing_bytes = missing_bytes.saturating_sub(reservation.permit.num_permits());
+        is_needed
+    };
+    // The newest page loses the least progress.
+    stalled.into_iter().chain(slow.into_iter().rev()).take_while(is_needed).collect()
+}
+
 impl LargePageBudget {
-    /// A refusal closes the connections of as many stalled consumers as its retry needs. Nothing else frees the
-    /// bytes that the transport holds, and such a consumer resumes from its position.
+    /// A refusal closes the connections of as many stalled or slow consumers as its retry needs. Nothing else frees
+    /// the bytes that the transport holds, and such a consumer resumes from its position.
     pub fn reserve_page(
         &self,
         byte_count: usize,
@@ -86,27 +107,17 @@ impl LargePageBudget {
             (byte_count.min(LARGE_PAGE_BUDGET_BYTES), self.reservations.lock());
         reservations.retain(|reservation| reservation.strong_count() > 0);
         if let Ok(permit) = self.bytes.clone().try_acquire_many_owned(byte_count as u32) {
-            let (close_signal, progress_time) = (close_signal.clone(), Instant::now().into());
-            let reservation = Arc::new(PageReservation {
-                permit,
-                close_signal,
-                progress_time,
-                is_evicted: false.into(),
-                stall_timeout: self.stall_timeout.clone(),
-            });
+            let (close_signal, now) = (close_signal.clone(), Instant::now());
+            let progress = PageProgress { chunk_time: now, sample_start_time: now, sample_byte_count: 0 };
+            let reservation = Arc::new(PageReservation { permit, close_signal, progress: progress.into() });
             reservations.push(Arc::downgrade(&reservation));
             return Ok(Some(reservation));
         }
-        let (mut free_bytes, stall_timeout) = (self.bytes.available_permits(), *self.stall_timeout.lock());
-        for reservation in reservations.iter().filter_map(Weak::upgrade) {
-            if free_bytes < byte_count && reservation.progress_time.lock().elapsed() >= stall_timeout {
-                if !reservation.is_evicted.swap(true, Relaxed) {
-                    *self.stall_timeout.lock() = MAX_PAGE_STALL_TIMEOUT.min(2 * stall_timeout);
-                }
-                let reason = "its change feed is unread, and the node lacks memory for other consumers";
-                reservation.close_signal.close_connection(reason);
-                free_bytes += reservation.permit.num_permits();
-            }
+        for reservation in
+            select_evictions(&reservations, byte_count.saturating_sub(self.bytes.available_permits()))
+        {
+            let reason = "its change feed is unread or slow, and the node lacks memory for other consumers";
+            reservation.close_signal.close_connection(reason);
         }
         let message =
             format!("other consumers' unread responses leave no memory for one of {byte_count} bytes");
@@ -145,19 +156,33 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn consumers_that_need_12_s_for_a_chunk_stop_disconnecting_each_other() {
+    const PAGE_BYTES: usize = 56 << 20;
+
+    /// Fills the budget with one page for each rate. Returns the indexes of those that one more page evicts.
+    async fn list_evicted_indexes(bytes_per_second: [usize; 4], duration_seconds: u64) -> Vec<usize> {
         let budget = LargePageBudget::default();
-        let reserve_page =
-            || budget.reserve_page(LARGE_PAGE_BUDGET_BYTES, &CloseSignal::new(([127, 0, 0, 1], 1).into()));
-        let is_evicted_after = async |seconds| {
-            let reservation = reserve_page().unwrap().unwrap();
-            sleep(Duration::from_secs(seconds)).await;
-            assert!(reserve_page().is_err());
-            reservation.is_evicted.load(Relaxed)
-        };
-        for (seconds, expects_eviction) in [(12, true), (12, true), (12, false), (5, true)] {
-            assert_eq!(is_evicted_after(seconds).await, expects_eviction);
+        let reserve_page = || budget.reserve_page(PAGE_BYTES, &CloseSignal::new(([127, 0, 0, 1], 1).into()));
+        let reservations = bytes_per_second.map(|_| reserve_page().unwrap().unwrap());
+        for _ in 0..duration_seconds {
+            sleep(Duration::from_secs(1)).await;
+            for (reservation, rate) in reservations.iter().zip(bytes_per_second).filter(|pair| pair.1 > 0) {
+                reservation.record_progress(rate);
+            }
         }
+        assert!(reserve_page().is_err());
+        (0..4).filter(|&index| reservations[index].close_signal.is_closed()).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_consumers_yield_the_newest_page_to_another() {
+        assert_eq!(list_evicted_indexes([200_000; 4], 4).await, [0; 0]);
+        assert_eq!(list_evicted_indexes([200_000; 4], 5).await, [3]);
+        assert_eq!(list_evicted_indexes([200_000, 200_000, 200_000, 600_000], 30).await, [2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_oldest_pages_are_evicted_only_after_the_stall_timeout() {
+        assert_eq!(list_evicted_indexes([0, 1, 600_000, 600_000], 159).await, [0; 0]);
+        assert_eq!(list_evicted_indexes([1, 0, 1, 1], 160).await, [1]);
     }
 }

@@ -103,6 +103,28 @@ async fn a_group_replaces_its_leader_and_shrinks_to_the_new_member() {
     check_store(&group.connect_to_leader().await).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_outlasts_the_member_at_its_endpoint() {
+    let mut group = TestGroup::create(4);
+    group.start_members().await;
+    group.members[3].start().unwrap();
+    let (client, path) = (group.connect_to_leader().await, group.directory.path().join("rows.jsonl"));
+    // Several pages, so that the export needs its further connections.
+    for index in 0..8 {
+        try_put(&client, &format!("row/{index}"), vec![b'x'; 256 << 10]).await.unwrap();
+    }
+    prepare_branch(&client, "undecided", vec![xalog_client::operation::put("row/8", "")]).await;
+    let mut export = Command::new(EXECUTABLE);
+    export.args(["export", "--connections=4", "--retry-timeout=60s", "--endpoint"]);
+    let mut export = export.arg(group.members[0].get_endpoint()).arg(&path).spawn().unwrap();
+    wait_until("the export has connected", async || path.with_extension("jsonl.partial").exists()).await;
+    group.change_members(1, &["replace-member"], &[0, 3]).assert_success();
+    group.lose_disk(0);
+    group.connect_to_leader().await.commit(create_commit("undecided")).await.unwrap();
+    assert!(export.wait().unwrap().success());
+    assert_eq!(std::fs::read_to_string(path).unwrap().lines().count(), 9);
+}
+
 /// The simulation has every crash after every step of a change.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_change_can_be_repeated_after_a_crash_of_the_leader_or_of_the_new_member() {

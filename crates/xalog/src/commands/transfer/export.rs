@@ -101,7 +101,10 @@ async fn connect_stores(transfer: &TransferArguments<FleetArguments>) -> Result<
         let store_id = response.point.unwrap_or_default().store_id;
         let options = ClientOptions { expected_store_id: Some(store_id.clone()), ..options.clone() };
         let clients = (0..transfer.connections).map(|_| Client::new(endpoint, options.clone()));
-        if stores.insert(store_id.clone(), clients.collect::<Result<_, _>>()?).is_some() {
+        let clients: Vec<_> = clients.collect::<Result<_, _>>()?;
+        // Only a stream learns of new members, and those of `endpoint` may be replaced before a client's first read.
+        join_all(clients.iter().map(|client| client.get_store_info(GetStoreInfoRequest::default()))).await;
+        if stores.insert(store_id.clone(), clients).is_some() {
             let message = format!("--endpoints lists store {} twice", hex::encode(store_id));
             return Err(ExitStatus::InvalidArgument.with_message(message));
         }

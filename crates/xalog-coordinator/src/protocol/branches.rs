@@ -67,6 +67,8 @@ struct PendingRequest {
     key_order: KeyOrder,
     /// The number of operations, if none of them returns a value.
     empty_result_count: Option<usize>,
+    /// Without its response, the branch may be that of a process from the same memory image, which has the same XIDs.
+    starts_branch: bool,
 }
 
 fn has_empty_result(operation: &Operation) -> bool {
@@ -96,6 +98,7 @@ pub(crate) struct BranchSet {
     /// could have a later transaction that overwrites what was read, and lack this one.
     pub has_writes: bool,
     pub vote_request_count: usize,
+    pub is_one_phase_commit_sent: bool,
     /// The transaction has proved committed, but this node's response with its results is lost.
     pub resultless_node_index: Option<usize>,
     /// Keeps `run_with_retries` from starting another attempt, in whichever task this one goes on.
@@ -334,9 +337,11 @@ impl BranchSet {
                 if let (Some(attempt), None) = (options.attempt, options.lock_policy) {
                     attempt.annotate_request(&mut request);
                 }
+                let starts_branch = this.handles[handle_index].status == BranchStatus::Unsent;
                 this.handles[handle_index].status = BranchStatus::Open;
+                this.is_one_phase_commit_sent = completion == Completion::Commit;
                 this.send_request(handle_index, &Request::Execute(request));
-                PendingRequest { handle_index, result_index, key_order, empty_result_count }
+                PendingRequest { handle_index, result_index, key_order, empty_result_count, starts_branch }
             };
 
         let mut results = vec![Vec::new(); handle_indexes.len()];
@@ -352,6 +357,11 @@ impl BranchSet {
                 let request = send_execute(self, handle_index, Some(result_index), Completion::Unspecified);
                 self.collect_responses(smallvec::smallvec![request], &mut results).await?;
             }
+        }
+        // A lost response is settled by the XID's outcome, which is this transaction's only if it has started the branch.
+        if completion == Completion::Commit && self.handles[0].status == BranchStatus::Unsent {
+            let request = send_execute(self, 0, None, Completion::Unspecified);
+            self.collect_responses(smallvec::smallvec![request], &mut results).await?;
         }
         let mut requests = PendingRequests::new();
         for handle_index in 0..self.handles.len() {
@@ -389,6 +399,7 @@ impl BranchSet {
                 result_index: None,
                 key_order: KeyOrder::default(),
                 empty_result_count: Some(0),
+                starts_branch: false,
             }
         };
         let requests = (0..handle_count).map(send_prepare).collect();
@@ -397,7 +408,8 @@ impl BranchSet {
     }
 
     /// Returns at the first failure, so that the other branches give up their locks at once. Any error but
-    /// `OutcomeUnknown` promises a rollback, so a failure is ignored once a marked transaction proves committed.
+    /// `OutcomeUnknown` promises a rollback, so a started branch's failure is ignored once a marked transaction proves
+    /// committed.
     async fn collect_responses(
         &mut self,
         mut requests: PendingRequests,
@@ -470,6 +482,13 @@ impl BranchSet {
                             self.handles[request.handle_index].status = BranchStatus::Finished;
                         }
                         return Err(error);
+                    }
+                    if request.starts_branch {
+                        return Err(TransactionError::OutcomeUnknown(format!(
+                            "{} is committed, but the vote on node {node_index} may be that of a copy of this \
+                             process, because its request failed with: {error}",
+                            self.coordinator.get_id().encode_xid(self.id)
+                        )));
                     }
                     match (request.result_index, request.empty_result_count) {
                         (None, _) => {}

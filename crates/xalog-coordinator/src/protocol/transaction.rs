@@ -49,6 +49,7 @@ impl Transaction {
             is_marked: false,
             has_writes: false,
             vote_request_count: 0,
+            is_one_phase_commit_sent: false,
             resultless_node_index: None,
             commit_record: Some(CommitRecord::begin()),
             admission: Admission::new(id, failure_policy),
@@ -204,7 +205,7 @@ impl Transaction {
     }
 
     /// Runs `branch` and lets its node decide, with one sync and no decision record. The transaction
-    /// must have no other participant.
+    /// must have no other participant. If the branch has not started, that takes a round trip first.
     ///
     /// If the response is lost but the node turns out to have committed, the results are empty. If
     /// the future is dropped, the outcome is unknown.
@@ -229,10 +230,8 @@ impl Transaction {
             }
             Err(error) => error,
         };
-        // The error may be that of the store's handshake, from before the branch existed.
-        let is_sent = branch_set.handles.iter().any(|handle| handle.status != BranchStatus::Unsent);
         if let TransactionError::Node { source, .. } = &error
-            && is_sent
+            && branch_set.is_one_phase_commit_sent
             && !proves_rollback(source)
             && settle_one_phase_commit(&branch_set, source).await?
         {

@@ -85,16 +85,28 @@ async fn survivor_lets_a_slow_branch_finish() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn owner_that_lost_a_vote_reports_the_commit_of_a_survivor() {
-    let cluster = Cluster::start(2).await;
-    let owner = cluster.open_coordinator().await;
-    let (xid, booking) = start_stalled_booking(&cluster, &owner, Flow::ResponsesHeld).await;
-    let _survivor = open_survivor(&cluster).await;
-    cluster.wait_for_states(&xid, &[Committed; 2]).await;
-    cluster.nodes[1].proxy.set_flow(Flow::Closed);
-    assert_eq!(booking.await.unwrap().unwrap(), Delivery::Complete);
-    let report = owner.recover(TIMEOUT).await;
-    assert!(report.is_complete() && report.conflicts.is_empty(), "{report:?}");
+async fn owner_that_lost_a_vote_reports_the_commit_of_a_survivor_only_if_it_has_started_the_branch() {
+    for is_started in [true, false] {
+        let cluster = Cluster::start(2).await;
+        let owner = cluster.open_coordinator().await;
+        let mut transaction = owner.begin();
+        let xid = transaction.get_xid();
+        if is_started {
+            transaction.execute(1, Vec::new()).await.unwrap();
+        }
+        cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+        let booking = tokio::spawn(transaction.execute_and_commit(build_puts(0..2, "k")));
+        cluster.wait_for_states(&xid, &[Prepared; 2]).await;
+        let _survivor = open_survivor(&cluster).await;
+        cluster.wait_for_states(&xid, &[Committed; 2]).await;
+        cluster.nodes[1].proxy.set_flow(Flow::Closed);
+        match booking.await.unwrap() {
+            Ok((delivery, _)) => assert_eq!((is_started, delivery), (true, Delivery::Complete)),
+            Err(error) => assert!(!is_started && error.is_outcome_unknown(), "{error}"),
+        }
+        let report = owner.recover(TIMEOUT).await;
+        assert!(report.is_complete() && report.conflicts.is_empty(), "{report:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

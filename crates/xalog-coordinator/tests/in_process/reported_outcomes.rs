@@ -10,8 +10,9 @@ use crate::{cluster::*, proxy::Flow};
 async fn one_phase_commit_whose_outcome_a_successor_has_released_is_not_reported_as_rolled_back() {
     let cluster = Cluster::start(1).await;
     let (first, node) = (cluster.open_coordinator().await, &cluster.nodes[0]);
+    let mut transaction = first.begin();
+    transaction.execute(0, Vec::new()).await.unwrap();
     node.proxy.set_flow(Flow::ResponsesHeld);
-    let transaction = first.begin();
     let xid = transaction.get_xid();
     let commit = tokio::spawn(transaction.commit_one_phase(build_puts([0], "k").remove(0)));
     cluster.wait_for_states(&xid, &[Committed]).await;
@@ -31,8 +32,9 @@ async fn proven_commit_is_reported_as_one_although_a_response_is_lost() {
     for has_value in [false, true] {
         let cluster = Cluster::start(2).await;
         let owner = cluster.open_coordinator().await;
+        let mut transaction = owner.begin();
+        transaction.execute(1, Vec::new()).await.unwrap();
         cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
-        let transaction = owner.begin();
         let xid = transaction.get_xid();
         let mut branches = build_puts(0..2, "k");
         branches[1].operations.push(if has_value {
@@ -49,6 +51,50 @@ async fn proven_commit_is_reported_as_one_although_a_response_is_lost() {
             Err(error) => assert!(has_value && error.is_committed() && !error.is_rolled_back(), "{error}"),
         }
     }
+}
+
+/// A process from the same memory image has the same XIDs, and its first request may be lost on a dead stream.
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_of_another_process_under_the_same_xid_is_not_reported_as_the_own() {
+    for (is_one_phase, flow) in [false, true]
+        .into_iter()
+        .flat_map(|is_one_phase| [Flow::Open, Flow::RequestsHeld].map(|flow| (is_one_phase, flow)))
+    {
+        let cluster = Cluster::start(1).await;
+        let (copy, node) = (cluster.open_coordinator().await, &cluster.nodes[0]);
+        let transaction = copy.begin();
+        node.prepare_put(&transaction.get_xid()).await;
+        node.decide(&transaction.get_xid(), Decision::Commit, None).await;
+        node.proxy.set_flow(flow);
+        let mut branches = build_puts([0], "unwritten");
+        let commit = async {
+            match is_one_phase {
+                true => transaction.commit_one_phase(branches.remove(0)).await.map(drop),
+                false => transaction.execute_and_decide(branches).await.map(drop),
+            }
+        };
+        let cut_connection = async {
+            if flow == Flow::RequestsHeld {
+                tokio::time::sleep(SHORT_WAIT).await;
+                node.proxy.set_flow(Flow::Closed);
+            }
+        };
+        let error = tokio::join!(commit, cut_connection).0.expect_err("it has written nothing");
+        assert!(!error.is_committed(), "{error}");
+        assert_eq!(cluster.list_presence("unwritten").await, [false]);
+    }
+}
+
+/// See `journal/bugs/cloned-coordinator-repeats-xids.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the original's vote is rolled back")]
+async fn failed_transaction_leaves_the_vote_of_another_process_under_the_same_xid() {
+    let cluster = Cluster::start(1).await;
+    let transaction = cluster.open_coordinator().await.begin();
+    let xid = transaction.get_xid();
+    cluster.nodes[0].prepare_put(&xid).await;
+    transaction.execute_and_decide(build_puts([0], "unwritten")).await.map(drop).unwrap_err();
+    assert_eq!(cluster.list_states(&xid).await, [Prepared], "the original's vote is rolled back");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -186,11 +186,12 @@ async fn lost_one_phase_response_is_settled_by_asking_the_node() {
         [(Flow::ResponsesHeld, "a", Committed), (Flow::RequestsHeld, "b", RolledBack)]
     {
         assert!(coordinator.recover(TIMEOUT).await.is_complete());
+        let mut transaction = coordinator.begin();
+        transaction.execute(0, Vec::new()).await.unwrap();
         cluster.nodes[0].proxy.set_flow(flow);
-        let transaction = coordinator.begin();
         let xid = transaction.get_xid();
         let cut_connection = async {
-            let state_before_cut = if flow == Flow::ResponsesHeld { Committed } else { Unspecified };
+            let state_before_cut = if flow == Flow::ResponsesHeld { Committed } else { Active };
             tokio::time::sleep(Duration::from_millis(20)).await;
             cluster.wait_for_states(&xid, &[state_before_cut]).await;
             cluster.nodes[0].proxy.set_flow(Flow::Closed);

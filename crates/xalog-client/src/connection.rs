@@ -311,7 +311,7 @@ impl Connection {
             call.map(|_| Body::new(StreamBody::new(frames)))
         };
         let observe_body = |response: http::Response<Body>| {
-            response.map(|body| Body::new(body.map_frame(self.create_heartbeat_sender())))
+            response.map(|body| Body::new(body.map_frame(self.create_frame_observer())))
         };
         let channel = leader.channel.clone().map_request(replace_body).map_response(observe_body);
         let mut service = Grpc::new(channel).max_decoding_message_size(usize::MAX);
@@ -448,6 +448,7 @@ impl BackgroundTask {
                 () = self.0.enforce_deadlines() => {}
                 _ = self.0.detect_failures() => {}
                 _ = self.0.refresh_members() => {}
+                _ = self.0.send_heartbeats() => {}
             }
         }]);
         tokio::select! {

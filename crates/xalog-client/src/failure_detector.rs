@@ -35,6 +35,7 @@ pub(crate) struct FailureDetector {
     /// Written under the lock of the connection's state. Every transaction of a coordinator reads it.
     is_unresponsive: AtomicBool,
     change_signal: Notify,
+    large_frame_signal: Notify,
 }
 
 impl FailureDetector {
@@ -71,20 +72,42 @@ impl Connection {
         responses
     }
 
-    /// Returns the observer of a stream's frames. A node rolls back the bound branches of a silent connection, and
-    /// its ping may be waiting behind a large response.
-    pub(crate) fn create_heartbeat_sender(
+    /// Returns the observer of a stream's frames, which starts [`Self::send_heartbeats`].
+    pub(crate) fn create_frame_observer(
         self: &Arc<Self>,
     ) -> impl FnMut(Frame<Bytes>) -> Frame<Bytes> + use<> {
-        let (connection, mut heartbeat_time) = (self.clone(), Instant::now());
+        let connection = self.clone();
         move |frame| {
-            if frame.data_ref().is_some_and(|data| data.len() >= MIN_HEARTBEAT_FRAME_SIZE)
-                && heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL
-            {
-                heartbeat_time = Instant::now();
-                connection.send_probe();
+            if frame.data_ref().is_some_and(|data| data.len() >= MIN_HEARTBEAT_FRAME_SIZE) {
+                connection.failure_detector.large_frame_signal.notify_one();
             }
             frame
+        }
+    }
+
+    /// Sends probes from a large frame until the next whole response. A node rolls back the bound branches of a silent
+    /// connection, and its ping may be waiting behind that response.
+    pub(crate) async fn send_heartbeats(self: &Arc<Self>) -> Infallible {
+        let get_progress = || {
+            let state = self.state.lock();
+            (state.stream_number, state.response_count)
+        };
+        let is_waiting = || {
+            let state = self.state.lock();
+            !state.is_closed
+                && matches!(state.phase, Phase::Connected)
+                && state.requests.get_pending_count() > 0
+        };
+        loop {
+            self.failure_detector.large_frame_signal.notified().await;
+            let initial_progress = get_progress();
+            while get_progress() == initial_progress {
+                sleep(HEARTBEAT_INTERVAL).await;
+                if !is_waiting() {
+                    break;
+                }
+                self.send_probe();
+            }
         }
     }
 

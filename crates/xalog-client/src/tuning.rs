@@ -23,8 +23,8 @@ pub const MAX_CACHED_HOST_COUNT: usize = 1024;
 
 /// HTTP/2 receive window: responses that the node may send before this client reads them.
 pub const RECEIVE_WINDOW_SIZE: u32 = 8 << 20;
-/// A node makes one system call for each frame, and the default is 16 KiB.
-pub const MAX_FRAME_SIZE: u32 = 256 << 10;
+/// The protocol's minimum. The keepalive sees only whole frames, so a slow link must carry one a second.
+pub const MAX_FRAME_SIZE: u32 = 16 << 10;
 /// A chunk of this length takes no more requests, so that a stalled stream leaves the rest unsent.
 pub const FULL_CHUNK_LENGTH: usize = 32 << 10;
 pub const MIN_CHUNK_CAPACITY: usize = 4 << 10;
@@ -52,7 +52,7 @@ pub const PROBE_CHECK_COUNT: u32 = 2;
 /// A node is unresponsive after this many. Checks are counted, and not time, so that a pause of this
 /// process is no evidence.
 pub const MAX_CHECK_COUNT: u32 = 4;
-/// A probe is sent this often while frames of at least [`MIN_HEARTBEAT_FRAME_SIZE`] arrive.
+/// A probe is sent this often from a frame of at least [`MIN_HEARTBEAT_FRAME_SIZE`] until the next whole response.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 pub const MIN_HEARTBEAT_FRAME_SIZE: usize = 16 << 10;
 pub const STREAM_PROBE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -110,9 +110,8 @@ async fn a_client_keeps_its_branch_while_a_large_response_crosses_a_slow_link() 
     read_and_commit_over_slow_link(3_900_000, Duration::from_micros(1)).await;
 }
 
-/// See `journal/bugs/slow-link-rolls-back-live-branch.md`.
+/// A frame of 256 KiB would take 10 s.
 #[tokio::test]
-#[should_panic(expected = "the branch is lost")]
-async fn a_client_keeps_its_branch_while_one_frame_takes_several_seconds() {
+async fn a_client_keeps_its_branch_on_a_link_of_25_kb_per_second() {
     read_and_commit_over_slow_link(600_000, Duration::from_micros(40)).await;
 }

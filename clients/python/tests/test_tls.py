@@ -112,15 +112,7 @@ def test_every_authority_of_a_joined_ca_file_is_trusted(node, connect, files, se
         ("-extfile authority.cnf", ["intermediate"]),
         # Without extensions, OpenSSL before 3.2 writes version 1.
         ("", ["root"]),
-        pytest.param(
-            "-extfile identifier.cnf",
-            ["root"],
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=xalog.UnavailableError,
-                reason="journal/bugs/python-refuses-root-without-constraints.md",
-            ),
-        ),
+        ("-extfile identifier.cnf", ["root"]),
     ],
 )
 def test_common_name_does_not_replace_the_alternative_names(
@@ -290,11 +282,13 @@ def test_wildcard_matches_a_host_name_with_an_underscore(
 
 
 @pytest.mark.parametrize(
-    "start_day",
+    ("start_day", "has_own_authority"),
     [
-        -2,
+        (-2, False),
+        (1, False),
         pytest.param(
             1,
+            True,
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=xalog.UnavailableError,
@@ -304,8 +298,9 @@ def test_wildcard_matches_a_host_name_with_an_underscore(
     ],
 )
 def test_invalid_certificate_that_the_path_does_not_need_prevents_no_connection(
-    start_day, start_node, connect, authority, files, tmp_path
+    start_day, has_own_authority, start_node, connect, authority, files, tmp_path
 ):
+    authority = trustme.CA() if has_own_authority else authority
     node_files = write_tls_files(tmp_path / "node", authority)
     root, now = x509.load_pem_x509_certificate(authority.cert_pem.bytes()), datetime.now(timezone.utc)
     other_root = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "other root")])
@@ -324,7 +319,7 @@ def test_invalid_certificate_that_the_path_does_not_need_prevents_no_connection(
     node = start_node(
         "--tls-certificate", node_files.certificate, "--tls-key", node_files.key, "--tls-ca", files.ca
     )
-    assert connect(node.endpoint, tls=files).get(b"a") is None
+    assert connect(node.endpoint, tls=replace(files, ca=node_files.ca)).get(b"a") is None
 
 
 @pytest.mark.parametrize(

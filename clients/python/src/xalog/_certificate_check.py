@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import errno
 import ipaddress
+import re
 import selectors
 import socket
 import ssl
@@ -26,6 +27,8 @@ _NEXT_ADDRESS_DELAY = 0.25
 _RECEIVE_BUFFER_SIZE = 1 << 16
 # A node logs a closed handshake as a rejection, but not a reset one.
 _RESET_ON_CLOSE = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
+# The first field of a TBSCertificate, in DER.
+_VERSION_1_FIELD, _VERSION_3_FIELD = bytes.fromhex("a003020100"), bytes.fromhex("a003020102")
 
 
 @dataclass(frozen=True)
@@ -33,6 +36,28 @@ class VerifiedNode:
     target: str
     """The IP address that has presented the certificate, in gRPC's syntax."""
     certificate_pem: bytes
+
+
+def _is_authority(certificate: bytes) -> bool:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(cadata=certificate)
+    return context.cert_store_stats()["x509_ca"] > 0
+
+
+@lru_cache(maxsize=16)
+def _downgrade_roots(authorities: bytes) -> bytes:
+    """OpenSSL accepts a root without basicConstraints only in version 1, and BoringSSL and rustls in any.
+
+    Nobody verifies a root's own signature. A certificate that OpenSSL accepts as an issuer stays unchanged.
+    """
+    text = authorities.decode()
+    for section in re.findall(f"{ssl.PEM_HEADER}.*?{ssl.PEM_FOOTER}", text, re.DOTALL):
+        certificate = ssl.PEM_cert_to_DER_cert(section)
+        downgraded = certificate.replace(_VERSION_3_FIELD, _VERSION_1_FIELD, 1)
+        with suppress(ssl.SSLError):
+            if not _is_authority(certificate) and _is_authority(downgraded):
+                text = text.replace(section, ssl.DER_cert_to_PEM_cert(downgraded).strip())
+    return text.encode()
 
 
 @lru_cache(maxsize=16)
@@ -52,7 +77,7 @@ def _create_context(authorities: bytes, checks_hostname: bool) -> ssl.SSLContext
 class _Handshake:
     def __init__(self, context: ssl.SSLContext, host: str, ip_address: str) -> None:
         """ip_address is `[IPV6]:PORT`."""
-        self.ip_address = ip_address
+        self.context, self.ip_address = context, ip_address
         self._input, self._output = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._session = context.wrap_bio(self._input, self._output, server_hostname=host.removesuffix("."))
         self._is_connected = False
@@ -104,6 +129,7 @@ class CertificateCheck:
         """target is a result of `HostCache.resolve_target`."""
         # OpenSSL matches no wildcard to a name with an underscore.
         self._context, self._host = _create_context(authorities, checks_hostname="_" not in host), host
+        self._authorities = authorities
         self._untried_addresses = deque(target.removeprefix("ipv6:").split(","))
         self._next_start_time = 0.0
         self._handshakes: list[_Handshake] = []
@@ -130,12 +156,22 @@ class CertificateCheck:
                 self._selector.unregister(handshake.socket)
                 self._handshakes.remove(handshake)
                 handshake.socket.close()
+                if isinstance(error, ssl.SSLCertVerificationError):
+                    self._retry_with_downgraded_roots(handshake)
         return None
 
     def close_sockets(self) -> None:
         for handshake in self._handshakes:
             handshake.socket.close()
         self._selector.close()
+
+    def _retry_with_downgraded_roots(self, failed: _Handshake) -> None:
+        """Only after a failure, because a self-signed node's certificate must equal its trusted copy."""
+        if (authorities := _downgrade_roots(self._authorities)) != self._authorities:
+            self._authorities = authorities
+            self._context = _create_context(authorities, checks_hostname=self._context.check_hostname)
+        if self._context is not failed.context:
+            self._untried_addresses.appendleft(failed.ip_address)
 
     def _start_due_handshakes(self) -> None:
         while self._untried_addresses and time.monotonic() >= self._next_start_time:

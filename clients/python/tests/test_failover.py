@@ -249,11 +249,6 @@ def test_hint_of_an_earlier_search_does_not_end_the_search(node, connect, cleanu
         client.get_store_id()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=xalog.UnavailableError,
-    reason="journal/bugs/background-attempt-fails-python-caller.md",
-)
 def test_request_does_not_wait_for_a_silent_background_attempt(node, connect, monkeypatch):
     monkeypatch.setattr("xalog._connection._RECONNECT_TIMEOUT", 600.0)
     client = connect(node.endpoint, request_timeout=2, lock_timeout=0)

@@ -34,7 +34,6 @@ _REFRESH_CHECK_COUNT = 20
 # The interval between the attempts to replace a lost stream without a caller doubles within these bounds.
 _MIN_RECONNECT_INTERVAL = 1.0
 _MAX_RECONNECT_INTERVAL = 8.0
-# A caller that arrives during such an attempt waits for its end.
 _RECONNECT_TIMEOUT = 2.0
 _PROTOCOL_VERSION = 1
 
@@ -179,12 +178,16 @@ class _Worker:
             with suppress(Empty):
                 self._cancellations.get(timeout=max(reconnect_time - time.monotonic(), 0))
             interval = min(2 * interval, _MAX_RECONNECT_INTERVAL)
-            with connection.attempt_lock, suppress(ConnectError):
-                if self._should_continue() and connection.accepted is lost:
-                    connection.reconnect_time = None
-                    accepted = connection.accepted = self._open_stream()
-                    connection.attempt_error = None
-                    return accepted
+            if not self._should_continue() or connection.accepted is not lost:
+                break
+            connection.reconnect_time = None
+            # The attempt holds no lock, so no caller waits for it. A caller's stream takes precedence.
+            with suppress(ConnectError):
+                accepted = self._open_stream()
+                with connection.attempt_lock:
+                    if connection.accepted is lost:
+                        connection.accepted, connection.attempt_error = accepted, None
+                        return accepted
         return None
 
     def _release_stream(self) -> None:

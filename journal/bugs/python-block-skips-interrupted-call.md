@@ -1,4 +1,4 @@
-# Under a tracer, a Python block that catches a signal handler's exception can commit without one call
+# Under a tracer on CPython 3.10, a Python block that catches a signal handler's exception can commit without one call
 
 Status: open, in part
 Rank: 2
@@ -16,7 +16,9 @@ Scripts: clients/python-caught-signal-commits-partial-block
 
   The model's call is empty, so these rates far exceed those of a real round trip.
 - **Also rejected, not built:** Counting the method's attribute lookups would refuse a block whose own argument expression fails.
-- **Fix, in part:** CPython 3.11 and later run handlers in a function's first instruction, `RESUME`, which no `try` covers. They skip that if its argument says "after an await", so the write wrapper's code object gets that argument. The handler then runs inside the `try`. CPython 3.10 runs none before a leading `try`. The script committed none of 4,272 interrupted transfers in part. An exception in the application's own statements fails no call, and the library cannot see it.
-- **Still open:** A trace or profile function in Python, as of `pdb`, runs at the function's entry too, and a handler can run inside it. A model tester got 1,901 debits and 1,677 credits that way, and no difference in 4,342 interruptions without one. No code of the library precedes that event.
-- **Cost:** A dependency on one detail of the bytecode, which the test guards. It passed on 3.10, 3.11, 3.12 and 3.13.
-- **Test:** `test_caught_exception_before_the_first_statement_of_a_write_prevents_a_partial_commit`. It has a real pending signal, checks that the handler ran inside the package, and failed without the fix. `test_caught_exception_of_a_trace_function_at_the_entry_of_a_write_prevents_a_partial_commit` is expected to fail.
+- **First fix:** CPython 3.11 and later run handlers in a function's first instruction, `RESUME`, which no `try` statement covers. An argument of that instruction suppressed them, and the script committed none of 4,272 interrupted transfers in part. But a trace or profile function in Python, as of `pdb`, runs there too, and a handler can run inside it. A model tester got 1,901 debits and 1,677 credits that way.
+- **A second refuted argument:** This file said that no code of the library precedes that event. A second reader (a model) found that none has to: the interpreter looks such an exception up in the function's exception table.
+- **Fix, from 3.11:** The write wrapper's table now starts its `try` at the first instruction. That covers handlers and trace functions alike, and replaces the first fix. An exception in the application's own statements fails no call, and the library cannot see it.
+- **Still open:** CPython 3.10 has no such table, and leaves the frame without running any of it. It runs no handler before a leading `try`, so only a trace or profile function is affected.
+- **Cost:** A dependency on the table's encoding, which the tests guard. They passed on 3.11, 3.12, 3.13 and 3.14.
+- **Tests:** `test_caught_exception_before_the_first_statement_of_a_write_prevents_a_partial_commit` has a real pending signal. `test_caught_exception_of_a_trace_function_at_the_entry_of_a_write_prevents_a_partial_commit` failed without the fix, and is expected to fail on 3.10.

@@ -1,5 +1,6 @@
 """Signal handlers that run inside a debugger's or a profiler's function."""
 
+import sys
 from contextlib import suppress
 
 import pytest
@@ -9,7 +10,10 @@ import xalog
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/python-block-skips-interrupted-call.md"
+    sys.version_info < (3, 11),
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/python-block-skips-interrupted-call.md",
 )
 def test_caught_exception_of_a_trace_function_at_the_entry_of_a_write_prevents_a_partial_commit(client):
     transaction = client.begin_transaction()

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import dis
 import functools
 import operator
 import os
+import sys
 from collections import deque
 from collections.abc import Callable
 from types import CodeType, TracebackType
@@ -33,17 +33,18 @@ _Response = TypeVar("_Response", bound=Message)
 _SessionType = TypeVar("_SessionType", bound="_Session")
 
 
-# The argument of RESUME after an await, with which CPython runs no signal handler.
-_RESUME_WITHOUT_SIGNAL_CHECK = 3
+def _extend_try_to_entry(code: CodeType) -> CodeType:
+    """Signal handlers and trace functions run at a function's entry, which no try statement can cover.
 
-
-def _remove_entry_signal_check(code: CodeType) -> CodeType:
-    """CPython 3.11 and later run pending handlers at a function's entry, which no try of it can cover."""
-    bytecode = bytearray(code.co_code)
-    for instruction in dis.get_instructions(code):
-        if instruction.opname == "RESUME":
-            bytecode[instruction.offset + 1] = _RESUME_WITHOUT_SIGNAL_CHECK
-    return code.replace(co_code=bytes(bytecode))
+    The exception table's first entry begins with a flag and its start, and then has its length. Each takes
+    one byte below 64. CPython 3.10 has no such table, and runs no signal handler before a leading try.
+    """
+    if sys.version_info >= (3, 11):
+        flagged_start, length, *remainder = code.co_exceptiontable
+        end = flagged_start - 0x80 + length
+        if end < 64:
+            return code.replace(co_exceptiontable=bytes([0x80, end, *remainder]))
+    return code
 
 
 def _abort_on_exception(
@@ -62,7 +63,7 @@ def _abort_on_exception(
             session._abort()
             raise
 
-    run_method.__code__ = _remove_entry_signal_check(run_method.__code__)
+    run_method.__code__ = _extend_try_to_entry(run_method.__code__)
     return functools.wraps(method)(run_method)
 
 

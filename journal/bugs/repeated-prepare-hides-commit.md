@@ -20,6 +20,8 @@ Scripts: nodes/repeated-prepare-hides-commit
 
 **Proof, for the records of today:** in one run the vote survives the restart and commits. In the other a crash loses it, and another branch takes `new_xid`, votes and commits. A commit replaces its vote in the index, so both end with `RENAMED` from the first incarnation and `COMMITTED` from the second. Answering `COMMITTED`, as 0.3.0 does, reports lost writes as committed in the second run. A fix needs the vote's incarnation in every outcome, which was not built. The manual now describes the answer.
 
+**Checked:** A second reader (a model) looked for other evidence. The vote's record is gone once the cleaner has passed it. Sequence numbers do not separate the runs either: other branches append between the `RENAMED` record and the vote, so in the second run another record can have the vote's number. Appending the two without a gap would let the end of the incarnation decide it, but only for renames that are known to be logged so, which needs a new record too.
+
 **Test:** [`reproductions/nodes/repeated-prepare-hides-commit`](../../reproductions/nodes/repeated-prepare-hides-commit/run), which is expected to fail.
 
 The promises:

@@ -129,6 +129,19 @@ fn proves_lack_of_records(follower: &FollowerState, refusal: &ReplicationError, 
     }
 }
 
+/// Whether `follower`, which is matched and has answered `ReadBatch` with `reply`, may have the records of `segment` in
+/// another file, or in another version of this one.
+fn may_hold_records(follower: &FollowerState, reply: &Result<Bytes>, segment: SegmentId) -> bool {
+    match reply {
+        Ok(_) | Err(ReplicationError::DamagedFile(_)) => true,
+        // A failed read of a listed segment is a refusal too.
+        Err(ReplicationError::Refused(_)) => {
+            follower.space_report.as_ref().is_some_and(|report| report.lacks_segment(segment))
+        }
+        Err(_) => false,
+    }
+}
+
 impl LeaderReplicator {
     pub async fn supply_table_copies(self: Arc<Self>) {
         self.engine.supply_table_copies(|table| self.restore_table(table)).await;
@@ -293,14 +306,12 @@ impl LeaderReplicator {
                 _ => false,
             };
             is_lost &= lacks_records;
-            let is_holder = !lacks_records
-                && matches!(
-                    reply,
-                    Some((
-                        Ok(_) | Err(ReplicationError::Refused(_) | ReplicationError::DamagedFile(_)),
-                        true
-                    ))
-                );
+            let is_holder = match (&reply, self.state.lock().followers.get(address)) {
+                (Some((reply, true)), Some(follower)) => {
+                    !lacks_records && may_hold_records(follower, reply, location.segment)
+                }
+                _ => false,
+            };
             holders.extend(is_holder.then(|| address.to_owned()));
             let (Some((Ok(bytes), is_matched)), replicator) = (reply, self.clone()) else { continue };
             let job = move || Ok(overwrite_batch(&replicator.store, location, &bytes, is_matched)?);

@@ -84,6 +84,12 @@ impl ReportedSegments {
 }
 
 impl SpaceReport {
+    /// Whether this copy has removed `segment`, or has not installed it. A later head segment arrives as batches.
+    pub fn lacks_segment(&self, segment: SegmentId) -> bool {
+        !self.segments.lengths.contains_key(&segment)
+            && (!segment.is_head() || segment.get_number() < self.open_head_number)
+    }
+
     /// Whether this copy would admit values as the leader of a store with `manifest`.
     pub fn meets_demand(&self, manifest: &Manifest, demand: SpaceDemand) -> bool {
         let space = self.estimate_space(manifest, demand.index_size, false);

@@ -186,6 +186,20 @@ fn leader_with_damage_stays_while_a_follower_is_down() {
     });
 }
 
+#[test]
+fn the_leader_of_two_voters_stays_if_the_copy_of_its_damaged_batch_is_unreadable() {
+    run_schedule_with(2, async |mut fixture| {
+        let path = clean_rows(&fixture.leader_engine).await;
+        sleep(Duration::from_secs(5)).await;
+        fixture.processes[LEADER_INDEX].host.disk.flip_bit(&path, 1000, 0);
+        fixture.processes[RETAINED_INDEX].host.disk.make_block_unreadable(&path, 1000);
+        let (response, election_count) = read_rows(&mut fixture).await;
+        assert_eq!(election_count, 0, "seed {}: {response:?}", fixture.seed);
+        sleep(Duration::from_secs(5)).await;
+        commit_value(&fixture.leader_engine, "other", 1).await;
+    });
+}
+
 /// A power loss may keep a later batch of one write and tear an earlier one, which must not pass for damage.
 #[test]
 fn follower_is_intact_after_a_power_loss_during_one_write_of_several_batches() {

@@ -384,15 +384,18 @@ impl LogDirectory {
     }
 
     /// Gives the file of `old_segment`, which is removed, to `segment`, which is not listed yet. After an
-    /// error the file may have either name, so both are discarded.
-    pub(crate) fn recycle_file(&self, old_segment: SegmentId, segment: SegmentId) -> Result<(), LogError> {
+    /// error the file may have either name, so both are discarded. Returns false if the file is missing.
+    pub(crate) fn recycle_file(&self, old_segment: SegmentId, segment: SegmentId) -> Result<bool, LogError> {
         let old_path = self.get_segment_path(old_segment);
         let result = self.environment.file_system.rename_file(&old_path, &self.get_segment_path(segment));
         if result.is_err() {
             self.discard_file(old_segment);
             self.discard_file(segment);
         }
-        result.with_path(IoAction::Recycle, &old_path)
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|()| true).with_path(IoAction::Recycle, &old_path),
+        }
     }
 
     pub(crate) fn allocate_sealed_id(&self) -> SegmentId {
@@ -484,7 +487,11 @@ impl LogDirectory {
         let _guard = self.hold_ownership()?;
         self.open_segments.remove(&segment);
         let path = self.get_segment_path(segment);
-        self.environment.file_system.remove_file(&path).with_path(IoAction::Delete, &path)
+        match self.environment.file_system.remove_file(&path) {
+            // The file was lost while its segment was listed, and nothing needs it any more.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.with_path(IoAction::Delete, &path),
+        }
     }
 
     /// Deletes a file that was never listed. If that fails, the next startup deletes it.

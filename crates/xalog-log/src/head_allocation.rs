@@ -123,15 +123,14 @@ impl LogDirectory {
         let (file_system, path) = (&*self.environment.file_system, self.get_segment_path(segment));
         let add_segment = async move {
             match self.take_recyclable_file(length / 2..=length.saturating_mul(2))? {
-                Some((old_segment, old_length)) => {
-                    self.recycle_file(old_segment, segment)?;
+                Some((old_segment, old_length)) if self.recycle_file(old_segment, segment)? => {
                     if role == ReplicationRole::Member {
                         self.resize_file(&path, length as usize, pace_fill).await?;
                     } else {
                         length = old_length;
                     }
                 }
-                None => {
+                _ => {
                     let file = file_system.create_file(&path).with_path(IoAction::Create, &path)?;
                     append_zeros(&*file, &path, 0..length as usize, pace_fill).await?;
                 }

@@ -36,11 +36,10 @@ impl SealedWriter {
                 directory.delete_file(old_segment)?;
                 file_system.create_file(&path).with_path(IoAction::Create, &path)
             }
-            Some((old_segment, _)) => {
-                directory.recycle_file(old_segment, segment)?;
+            Some((old_segment, _)) if directory.recycle_file(old_segment, segment)? => {
                 file_system.open_for_writing(&path).with_path(IoAction::Open, &path)
             }
-            None => file_system.create_file(&path).with_path(IoAction::Create, &path),
+            _ => file_system.create_file(&path).with_path(IoAction::Create, &path),
         };
         let file = file.inspect_err(|_| directory.discard_file(segment))?;
         let batch =

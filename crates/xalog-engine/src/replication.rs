@@ -301,6 +301,12 @@ impl Engine {
         self.get_node().space.record_follower_change();
     }
 
+    /// Follows each report of a follower's space. The caller holds no lock that
+    /// [`xalog_log::Replicator::estimate_space`] needs.
+    pub fn apply_follower_reports(&self) {
+        self.get_node().space.apply_follower_reports(self.get_node().get_store_view());
+    }
+
     /// Returns once no outdated limit refuses writes, or after a timeout if the monitor has stalled.
     pub async fn wait_for_follower_limit(&self) {
         wait_for_follower_limit(self.get_node().get_store_view(), Some(3 * MONITOR_IDLE_INTERVAL)).await;

@@ -23,6 +23,11 @@ impl Log {
         }
     }
 
+    /// [`Self::limit_spare_segments`], unless that would raise the limit.
+    pub fn lower_spare_segment_limit(&self, end_number: u64) {
+        self.0.spare_end_number.fetch_min(end_number, Ordering::Relaxed);
+    }
+
     /// The segment that takes the next record, if no later one is allocated.
     pub fn get_head_without_spare(&self) -> Option<SegmentId> {
         let head = self.0.state.lock().queue.get_open_segment();

@@ -32,6 +32,17 @@ impl DiskSpace {
         self.follower_change_count.fetch_add(1, Release);
     }
 
+    /// Lowers the limit on spare segments to the followers' latest reports of free bytes. Until the next
+    /// [`Self::update_state`], the log could otherwise take the space that their next file set needs.
+    pub(crate) fn apply_follower_reports(&self, store: StoreView<'_>) {
+        let manifest = store.log.get_manifest();
+        let Some(space) = store.estimate_follower_space(&manifest) else { return };
+        let (floor, segment_size) =
+            (self.spare_segment_floor.load(Relaxed), store.log.get_target_segment_size());
+        let spare_count = count_spare_segments(&space, floor, 0, segment_size);
+        store.log.lower_spare_segment_limit(manifest.next_head_number + spare_count);
+    }
+
     /// Whether a write may be refused by a limit from before the latest [`Self::record_follower_change`].
     pub fn has_outdated_follower_limit(&self) -> bool {
         self.applied_follower_change_count.load(Acquire) != self.follower_change_count.load(Acquire)
@@ -68,6 +79,11 @@ pub fn refuse_for_followers() -> RequestError {
     RequestError::new(ErrorCode::StorageFull, message)
 }
 
+fn count_spare_segments(space: &ReplicaSpace, floor: u64, inode_floor: u64, segment_size: u64) -> u64 {
+    (space.usable_bytes.saturating_sub(floor) / segment_size)
+        .min(space.usable_inode_count.saturating_sub(inode_floor))
+}
+
 /// Makes spare segments leave `floor` bytes and `inode_floor` inodes on that follower. Returns its space, which has no
 /// limit without followers.
 pub fn limit_log_to_followers(
@@ -85,8 +101,7 @@ pub fn limit_log_to_followers(
         has_file_set_failed: false,
     };
     let space = store.estimate_follower_space(&manifest).unwrap_or(unlimited_space);
-    let spare_count = (space.usable_bytes.saturating_sub(floor) / segment_size)
-        .min(space.usable_inode_count.saturating_sub(inode_floor));
+    let spare_count = count_spare_segments(&space, floor, inode_floor, segment_size);
     store.log.limit_spare_segments(manifest.next_head_number + spare_count);
     space
 }

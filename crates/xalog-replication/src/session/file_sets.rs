@@ -74,6 +74,11 @@ impl Session<'_> {
         }
         let available_bytes = report.available_bytes;
         self.update(|follower| follower.space_report = Some(Arc::new(report)));
+        // A limit from any other follower's report could refuse writes before the next follower's has arrived.
+        let id = self.inspect(|follower| follower.id);
+        if !self.replicator.state.lock().plan.membership.can_spare(id) {
+            self.replicator.engine.apply_follower_reports();
+        }
         Ok(available_bytes)
     }
 

@@ -297,7 +297,11 @@ impl GroupMember {
             machine.find_stop_objection().is_some() || find_objection(machine).is_none()
         };
         let _ = timeout(answer_timeout, self.machine.wait_until(is_settled)).await;
-        find_objection(&self.machine.lock())
+        let objection = find_objection(&self.machine.lock());
+        objection.or_else(|| {
+            let awaits_index = self.get_replicator()?.state.lock().awaits_first_index();
+            awaits_index.then(|| "no other voter has received this leader's index yet".into())
+        })
     }
 
     /// A memory snapshot restores the admission, but not the later promises and records.

@@ -154,7 +154,7 @@ impl GroupMember {
             .collect()
     }
 
-    fn get_replicator(&self) -> Option<Arc<LeaderReplicator>> {
+    pub(super) fn get_replicator(&self) -> Option<Arc<LeaderReplicator>> {
         let Directory::Leading(store) = &*self.directory.lock() else { return None };
         store.get_replicator()
     }

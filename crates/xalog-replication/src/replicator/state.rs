@@ -101,6 +101,13 @@ impl ReplicatorState {
         })
     }
 
+    /// Whether any successor would have to rebuild its index now, but not after a file transfer that has not failed.
+    pub fn awaits_first_index(&self) -> bool {
+        let mut voters = self.list_voters().filter(|follower| follower.can_confirm());
+        !voters.clone().any(|follower| follower.has_index)
+            && voters.any(|follower| follower.checkpoint_error.is_none())
+    }
+
     /// Whether the handshakes show that no write quorum has received the batch at `location` from an earlier leader.
     pub fn is_unreplicated(&self, location: Location) -> bool {
         let lacks_batch =

@@ -423,9 +423,7 @@ fn a_follower_is_not_safe_to_stop_while_the_other_is_full() {
     });
 }
 
-/// An open bug: see `journal/bugs/young-successor-rebuilds-index.md`.
 #[test]
-#[should_panic(expected = "the leader is safe to stop")]
 fn a_leader_is_not_safe_to_stop_while_no_follower_has_an_index() {
     build_runtime().block_on(async {
         let setup = start_idle_store(2).await;
@@ -439,8 +437,59 @@ fn a_leader_is_not_safe_to_stop_while_no_follower_has_an_index() {
             sleep(Duration::from_secs(2)).await;
         }
         let objection = setup.get_member(LEADER_ADDRESS).fetch_stop_objection(true).await;
-        assert!(objection.is_some(), "the leader is safe to stop");
+        assert!(objection.as_ref().is_some_and(|reason| reason.contains("index")), "{objection:?}");
+        setup.network.lock().file_delay = Duration::ZERO;
+        sleep(Duration::from_secs(200)).await;
+        assert_eq!(setup.get_member(LEADER_ADDRESS).fetch_stop_objection(true).await, None);
     });
+}
+
+/// Otherwise it could not be restarted before an operator has repaired both followers.
+#[test]
+fn a_leader_is_safe_to_stop_if_no_follower_can_store_an_index() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(2).await;
+        let index_directory = Path::new(DATA_DIRECTORY).join("index");
+        for (index, disk) in setup.follower_disks.iter().enumerate() {
+            setup.stop_follower(index);
+            disk.list_files(&index_directory).iter().for_each(|path| disk.delete_file(path));
+            disk.add_volume(&index_directory, VOTE_RESERVE_BYTES);
+            setup.start_follower(index);
+            sleep(Duration::from_secs(5)).await;
+        }
+        let followers = setup.list_followers();
+        assert!(followers.iter().all(|follower| follower.last_error.is_some()), "{followers:?}");
+        assert_eq!(setup.get_member(LEADER_ADDRESS).fetch_stop_objection(true).await, None);
+    });
+}
+
+/// The cleaner frees those files, which are then deleted or recycled.
+#[test]
+fn a_follower_keeps_running_if_the_files_of_dead_segments_are_missing() {
+    for capacity in [CAPACITY, 100 * CAPACITY] {
+        build_runtime().block_on(async {
+            let mut setup = Setup::start(1, capacity).await;
+            setup.write_rows(0..count_rows(30), Some(1)).await;
+            setup.get_engine().write_checkpoint().await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            let engine = setup.get_engine().clone();
+            let log = engine.get_log();
+            let open_segment = log.get_tip().last_batch.segment;
+            setup.network.lock().file_delay = Duration::from_secs(20);
+            let segments = log.list_segments();
+            setup.write_rows(0..count_rows(30), None).await;
+            setup.clean_log().await;
+            for segment in segments.into_iter().filter(|segment| segment.is_head() && *segment < open_segment)
+            {
+                setup.follower_disks[0].delete_file(log.get_segment_path(segment));
+            }
+            setup.network.lock().file_delay = Duration::ZERO;
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(setup.get_exit_reason("0"), None);
+            setup.write_rows(0..count_rows(30), Some(2)).await;
+            setup.audit_follower().await;
+        });
+    }
 }
 
 /// Returns the number of rows that an idle store accepts before its first refusal, with `interval` between them.
@@ -625,9 +674,7 @@ fn rows_can_be_deleted_after_the_only_follower_is_filled_directly_after_writes()
     }
 }
 
-/// An open bug: see `journal/bugs/deletes-refused-after-follower-filled.md`.
 #[test]
-#[should_panic(expected = "is refused")]
 fn rows_can_be_deleted_after_a_fill_at_any_time_between_two_reports_of_the_only_follower() {
     for (idle_ms, delay_ms) in
         (120_000..121_000).step_by(100).flat_map(|idle| [100, 200, 300].map(|delay| (idle, delay)))

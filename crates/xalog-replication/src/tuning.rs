@@ -183,3 +183,24 @@ pub const DISK_PROBE_TICKS: u32 = 20;
 pub const DISK_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Every member sends the whole membership to every other at each tick.
 pub const MAX_MEMBER_COUNT: usize = 16;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::MAX_VOTER_COUNT;
+
+    /// A leader that is killed during its handover cannot vote for its successor.
+    #[test]
+    fn the_systemd_unit_waits_for_the_longest_handover() {
+        let unit = include_str!("../../../deploy/xalog.service");
+        let seconds = unit.lines().find_map(|line| line.strip_prefix("TimeoutStopSec=")).unwrap();
+        // The waits of `GroupMember::prepare_shutdown`, in their order.
+        let longest_duration = SHUTDOWN_DEMOTION_TIMEOUT
+            + 3 * LEADERSHIP_TRANSFER_TIMEOUT
+            + DRAIN_TIMEOUT
+            + LEADERSHIP_TRANSFER_TIMEOUT
+            + TICK_INTERVAL * VOTE_TIMEOUT_TICKS * (MAX_VOTER_COUNT as u32 / 2)
+            + MEMBER_HEARTBEAT_TIMEOUT;
+        assert!(Duration::from_secs(seconds.parse().unwrap()) > longest_duration, "{longest_duration:?}");
+    }
+}

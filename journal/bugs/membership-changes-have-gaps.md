@@ -19,4 +19,9 @@ Each has a run with the same evidence in which today's behaviour is right:
 | An outdated name is listed | The name is an alias or a proxy of that directory. Refusing those [lost](outdated-name-reaches-other-member.md) |
 | An idle client knows one address | The node has not grown. A client without a stream has received nothing in either run; polling [lost](client-of-single-node-misses-its-growth.md#options) |
 
-**Test:** `an_empty_directory_with_an_unlisted_address_is_not_listed_under_an_outdated_name` in `crates/xalog-replication/src/control/tests.rs`, which is expected to fail. The other three gaps have no such test.
+**Tests,** in that order, which are expected to fail:
+
+- `a_series_of_failures_ends_the_wait_if_each_attempt_outlasts_the_timeout` in `crates/xalog/src/commands/members.rs`
+- `a_restarted_voter_with_every_record_supports_a_forced_removal` in `crates/xalog-replication/src/control/tests/forced_removal.rs`
+- `an_empty_directory_with_an_unlisted_address_is_not_listed_under_an_outdated_name` in `crates/xalog-replication/src/control/tests.rs`
+- `test_client_without_a_stream_during_the_growth_of_a_single_node_fails_over` in `clients/python/tests/test_missed_growth.py`

@@ -263,3 +263,22 @@ impl FailureTimer {
         now - first_time > self.timeout
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `journal/bugs/membership-changes-have-gaps.md`
+    #[test]
+    #[should_panic(expected = "the command waits for ever")]
+    fn a_series_of_failures_ends_the_wait_if_each_attempt_outlasts_the_timeout() {
+        let (mut timer, attempt_duration) = (FailureTimer::new(MIN_RECOVERY_TIME), 2 * MIN_RECOVERY_TIME);
+        let has_ended = (0..100).any(|_| {
+            timer.error_times = timer
+                .error_times
+                .map(|(first, latest)| (first - attempt_duration, latest - attempt_duration));
+            timer.record_error()
+        });
+        assert!(has_ended, "the command waits for ever");
+    }
+}

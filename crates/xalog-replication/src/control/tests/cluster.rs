@@ -73,6 +73,8 @@ pub struct Node {
     pub omits_stop_request: bool,
     /// It neither sends nor receives claims, as release 0.3.0 does.
     pub ignores_claims: bool,
+    /// It does not learn which members are full or unready, as release 0.3.0 does not.
+    pub ignores_readiness: bool,
     /// Its certificate lacks the host of its address, so no member can connect to it.
     pub has_name_mismatch: bool,
     /// The connections for its appends fail, and those for its heartbeats work.
@@ -427,6 +429,11 @@ impl Cluster {
                     .any(|node| node.ignores_claims && node.config.process_id == peer.process_id))
         {
             peer.process_claims.clear();
+        }
+        if let Event::HeartbeatReceived(peer) | Event::HeartbeatAnswered { reply: Ok(peer), .. } = &mut event
+            && self.nodes[index].ignores_readiness
+        {
+            (peer.full_ids, peer.unready_ids, peer.is_unready) = (Vec::new(), Vec::new(), false);
         }
         let process_id = self.nodes[index].config.process_id;
         let process = self.nodes[index].process.as_mut().expect("the node runs");

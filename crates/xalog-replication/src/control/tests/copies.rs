@@ -130,3 +130,20 @@ fn a_copy_of_a_voter_that_ignores_claims_gets_no_vote_after_its_address_has_retu
     cluster.split_network(&[2, COPY_INDEX]);
     assert_only_first_node_leads(&mut cluster);
 }
+
+/// Node 2 has seen only a process that honours claims at that address.
+#[test]
+fn a_copy_of_a_downgraded_voter_gets_no_vote_behind_a_one_way_cut() {
+    let mut cluster = Cluster::new(1, 3, 4);
+    cluster.blocked_connections.extend([(2, 1), (2, COPY_INDEX)]);
+    (cluster.nodes[1].ignores_claims, cluster.nodes[1].omits_stop_request) = (true, true);
+    cluster.restart_node(1);
+    cluster.wait_until(100, |cluster| cluster.get_machine(1).is_admitted);
+    start_copy(&mut cluster, 1);
+    cluster.routes.insert((0, 1), COPY_INDEX);
+    cluster.wait_until(100, |cluster| cluster.get_machine(COPY_INDEX).is_admitted);
+    cluster.run_ticks(5);
+    cluster.split_network(&[2, COPY_INDEX]);
+    cluster.routes.clear();
+    assert_only_first_node_leads(&mut cluster);
+}

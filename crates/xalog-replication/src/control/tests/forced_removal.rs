@@ -101,6 +101,17 @@ fn a_restarted_voter_supports_no_forced_removal_until_the_operator_admits_it() {
     cluster.wait_until_healthy();
 }
 
+/// `journal/bugs/membership-changes-have-gaps.md`
+#[test]
+#[should_panic(expected = "the voters are changing")]
+fn a_restarted_voter_with_every_record_supports_a_forced_removal() {
+    let mut cluster = interrupt_removal();
+    cluster.restart_node(1);
+    cluster.run_ticks(FAILOVER_TICKS);
+    force_removal(&mut cluster, 2, "0").unwrap();
+    cluster.wait_until_healthy();
+}
+
 #[test]
 fn a_forced_removal_waits_until_its_voters_have_stored_the_renewed_membership() {
     let mut cluster = interrupt_removal();

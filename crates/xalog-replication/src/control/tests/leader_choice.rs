@@ -86,6 +86,20 @@ fn a_full_voter_ranks_below_one_without_an_index() {
     }
 }
 
+/// `journal/bugs/full-voter-of-old-release-wins-election.md`
+#[test]
+#[should_panic(expected = "the full voter leads")]
+fn a_full_voter_of_release_0_3_0_does_not_win_an_election() {
+    for (seed, full_index) in (0..20).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut cluster = Cluster::new(seed, 3, 3);
+        (cluster.nodes[full_index].is_full, cluster.nodes[full_index].ignores_readiness) = (true, true);
+        cluster.run_ticks(FAILOVER_TICKS);
+        cluster.kill_process(0);
+        cluster.wait_until(2 * FAILOVER_TICKS, |cluster| cluster.find_leader().is_some());
+        assert_ne!(cluster.find_leader(), Some(full_index), "the full voter leads with seed {seed}");
+    }
+}
+
 #[test]
 fn a_leader_does_not_outrank_followers_that_are_all_unready() {
     let mut cluster = Cluster::new(1, 3, 3);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use xalog_log::PinHolder;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{Completion, Response, Xid};
@@ -197,6 +197,40 @@ fn the_pin_of_a_lagging_follower_expires_for_its_index_tables_alone_and_the_tran
         setup.wait_for_follower().await;
         setup.audit_follower().await;
     });
+}
+
+/// Returns the longest simulated time of one commit, while rows that take a quarter of each volume are overwritten in a
+/// scattered order, and the first follower takes `follower_rate` bytes a second.
+fn measure_longest_commit(follower_rate: Option<f64>) -> Duration {
+    build_runtime().block_on(async {
+        let (mut setup, row_count) = (Setup::start(2, 8 * CAPACITY).await, count_rows(200));
+        setup.leader_disk.set_capacity(8 * CAPACITY);
+        setup.write_rows(0..row_count, Some(1)).await;
+        sleep(Duration::from_secs(60)).await;
+        setup.network.lock().first_follower_rate = follower_rate;
+        let mut longest_duration = Duration::ZERO;
+        for number in 0..8 * row_count {
+            let key = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % row_count;
+            let (put, start_time) = (build_put(&key.to_be_bytes(), &[2; 7000]), Instant::now());
+            commit_when_admitted(setup.get_engine(), &format!("put{number}"), put).await;
+            longest_duration = longest_duration.max(start_time.elapsed());
+            sleep(Duration::from_millis(30)).await;
+        }
+        longest_duration
+    })
+}
+
+/// The batches alone are 273 KB a second.
+#[test]
+fn no_commit_waits_for_a_follower_that_is_slower_than_the_load() {
+    let usual_duration = measure_longest_commit(None);
+    for rate in [50e3, 150e3, 270e3] {
+        let duration = measure_longest_commit(Some(rate));
+        assert!(
+            duration <= usual_duration + Duration::from_millis(100),
+            "{duration:?} at {rate} bytes a second"
+        );
+    }
 }
 
 /// `xalog add-member` and `xalog replace-member` wait for as long as no follower has an error.

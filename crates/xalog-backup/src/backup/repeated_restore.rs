@@ -6,7 +6,7 @@ use std::{path::Path, sync::Arc};
 use xalog_log::{Location, LogError, Manifest};
 use xalog_platform::Environment;
 use xalog_replication::{
-    error::Result,
+    error::{ReplicationError, Result},
     file_set::{FileEntry, FileSet},
     protocol::{Link, Request},
     replica::Replica,
@@ -27,6 +27,13 @@ pub async fn list_damaged_segments(environment: &Environment, data_directory: &P
         async { find_damaged_files(&replica, &replica.describe_store()?, FileOrigin::Installed, &[]).await };
     let files = list_files.await;
     replica.close();
+    let files = files.map_err(|error| match error {
+        // Its message names the source of a copy, whereas this file is the destination's.
+        ReplicationError::DamagedFile(name) => ReplicationError::Incomplete(format!(
+            "{name} in {data_directory:?} is damaged beyond repair; restore into an empty directory"
+        )),
+        error => error,
+    });
     Ok(files?.into_iter().filter(|file| file.get_segment().is_some()).map(|file| file.name).collect())
 }
 

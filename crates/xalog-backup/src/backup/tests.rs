@@ -498,6 +498,12 @@ async fn a_fleet_restore_reports_a_missing_segment_and_a_repetition_fills_it() {
     assert_eq!(restore_fleet_store(&disk).await.unwrap(), ["head-000000000000.segment"]);
     disk.write_file(&path, &bytes);
     assert_eq!(restore_fleet_store(&disk).await.unwrap(), [""; 0]);
+
+    let restored_path = Path::new(DATA_DIRECTORY).join("log/head-000000000000.segment");
+    disk.delete_file(&restored_path);
+    disk.write_file(&restored_path, &bytes[..1 << 20]);
+    let error = restore_fleet_store(&disk).await.unwrap_err().to_string();
+    assert!(error.contains(DATA_DIRECTORY) && error.contains("into an empty directory"), "{error}");
 }
 
 /// An open bug: see `journal/bugs/transient-read-error-damages-restored-store.md`.

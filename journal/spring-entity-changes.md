@@ -47,7 +47,7 @@ The second rule: **no instance is written over an update that its own thread has
 
 A mark forbids an assignment too, which may be an increment. The exception is a suspended instance after an inner transaction without a write to a store: setting a status in the inner and again in the outer transaction is ordinary JPA. There, only a write of the unchanged old value is refused. Two increments then lose one, as under `JpaTransactionManager`.
 
-A booking's SQL statements raise no event. After one, the next write of an earlier instance [reads its row](bugs/save-undoes-query-booking.md), and marks what has changed.
+A booking's SQL statements raise no event. After each booking, the next write of an earlier instance [reads its row](bugs/save-undoes-query-booking.md), and marks what has changed.
 
 ## Merges of suspended instances
 
@@ -60,8 +60,17 @@ The third rule: **a merge and a suspended `EntityManager` never both write one c
 
 The rule also applies without a write to a store, because the request's `EntityManager` now joins outer transactions that did not flush it in 0.3.0. It therefore refuses some correct programs, such as one that saves a failure status in an inner transaction and then rolls the outer one back. `CopiedInserts` remains for repeated merges of one instance, which need no outer flush.
 
+A lazy load joins a suspended `EntityManager` without a transaction to the inner one, which [may then write each row through only one instance](bugs/lazy-load-in-hook-loses-one-of-two-changes.md). A merge of an unchanged instance [is compared with the row](bugs/unchanged-inner-save-undoes-other-booking.md) that it overwrites.
+
+## Random programs
+
+A generator, which is not in the repository, nested writing, failing, read-only, `SUPPORTS` and `NOT_SUPPORTED` scopes and three kinds of hook, with and without open-in-view. Each booking added a unit to one of 11 kinds of property through its own copy, an earlier instance or proxy, or a merge. The oracle compared xalog's count with PostgreSQL's. It ran no SQL statement and no second thread, and did not merge an instance with a change of a failed or still open transaction, because a merge saves that change by JPA's rules.
+
+It split 24 of 1,942 programs, from four causes: [sets](bugs/set-of-embeddables-loses-inner-booking.md), [embedded collections](bugs/outer-flush-undoes-embedded-collection.md), [two flushed instances](bugs/lazy-load-in-hook-loses-one-of-two-changes.md) and [lazy loads of a failed transaction](bugs/failed-lazy-load-drops-later-change.md). After their fixes it split none of more than 3,000.
+
 ## Options that lost
 
+- **One mark for the whole row,** instead of one for each property, was not built. Of those four causes it removes the first two, which were exemptions and are gone. The others concern which instances are tracked. It would refuse each update of another column, table or collection that works in 0.3.0, and merges would still need the comparison of values.
 - **Repairing the suspended instance after an inner merge,** one case at a time. Copying the version [hid a concurrent booking](bugs/copied-version-hides-concurrent-booking.md), and the search for new elements missed [queued](bugs/inner-merge-inserts-lazy-child-twice.md) and [replaced](bugs/inner-merge-repeats-replaced-element.md) ones. Updating its snapshot was not tried: that covers basic values, but no new or removed element.
 - **Joining the request's `EntityManager` only at the commit,** so that a rollback without a JPA call detaches nothing, was considered again as the common cause of these bugs. It removes no case. A rollback after a JPA call or a change must still detach, and an inner transaction must still suspend, so each check stays, and a comparison at each rollback is added.
 - **Copying a commit's values into the outdated instance** would count an increment twice in a program that repeats it in its own instance.
@@ -80,4 +89,4 @@ Two wrong guesses: Hibernate's `isOpen` is no pure query, because it joins the s
 
 Each writing transaction of a request reads the values of the entities that precede it, and each inner transaction [those of the suspended ones](bugs/inner-bookings-copy-all-entities.md), up to three times. After a rollback, each transaction also copies the values of the detached ones when it begins. Another provider's entities count as changed; none was run.
 
-The check uses Hibernate's service provider interfaces, and the project's tests run only on Hibernate 6. The first version passed the testers' scripts on Hibernate 7 too, but failed there for every versioned entity, because a getter had been renamed. So run `DatabaseSafetyTest` and `EntityChangeTest` on Hibernate 7 after a change to `HibernateEntities` or `HibernateEvents`. Spring has no getter for what a scope without a transaction has suspended, so three private fields are read.
+The check uses Hibernate's service provider interfaces, and the project's tests run only on Hibernate 6. The first version passed the testers' scripts on Hibernate 7 too, but failed there for every versioned entity, because a getter had been renamed. Spring 7 [broke every transaction in a hook](bugs/spring-7-refuses-transaction-in-hook.md). So run the tests that extend `DatabaseFixture` on Spring Boot 4 after a change to these classes; `BookingApplication` must then omit its `exclude`. Spring has no getter for what a scope without a transaction has suspended, so three private fields are read.

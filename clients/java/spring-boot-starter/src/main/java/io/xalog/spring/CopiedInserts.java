@@ -3,12 +3,11 @@ package io.xalog.spring;
 import com.google.common.collect.MapMaker;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hibernate.Hibernate;
@@ -16,7 +15,6 @@ import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
 import org.hibernate.collection.spi.PersistentCollection;
 import org.hibernate.engine.spi.CascadeStyle;
 import org.hibernate.engine.spi.CascadingActions;
-import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.EntityPersister;
@@ -125,6 +123,14 @@ final class CopiedInserts {
     /** Must run in each flush of the session that manages entity. */
     static void checkFlush(Object entity) {
         Optional.ofNullable(MARKS.get(entity)).ifPresent(CopiedInserts::refuseInsert);
+        // A lazy load joins a suspended session to the transaction that merges its entities.
+        EntityActivity.publishEvent(activity -> Optional.ofNullable(activity.findCopiedInsert(entity))
+                .ifPresent(CopiedInserts::refuseInsert));
+    }
+
+    /** Maps new elements and their owners to the property. */
+    static void markEntities(Map<Object, String> properties) {
+        MARKS.putAll(properties);
     }
 
     static void clearMark(Object entity) {
@@ -152,14 +158,14 @@ final class CopiedInserts {
                     hasNewElements = true;
                     boolean isFirstVisit =
                             VISITED_ELEMENTS.computeIfAbsent(session, key -> createWeakSet()).add(element);
-                    boolean isFirstMerge = activity.addCommitAction(element, () -> MARKS.put(element, name));
+                    boolean isFirstMerge = activity.addCopiedInsert(element, name);
                     if (MARKS.containsKey(element) || isFirstVisit && !isFirstMerge) {
                         refuseInsert(name);
                     }
                 }
             }
             if (hasNewElements) {
-                activity.addCommitAction(entity, () -> MARKS.put(entity, name));
+                activity.addCopiedInsert(entity, name);
             }
         }
     }
@@ -194,30 +200,11 @@ final class CopiedInserts {
         Collection<?> storedElements = HibernateEntities.listLoadedElements(collection.getStoredSnapshot());
         if (collection instanceof Set && property.type instanceof CollectionType type) {
             // A set also inserts a row for a replaced or mutated element, and the latter leaves it clean.
-            return !collectValues(type, storedElements, session.getFactory())
-                    .containsAll(collectValues(type, elements, session.getFactory()));
+            Type elementType = type.getElementType(session.getFactory());
+            return !new HashSet<>(HibernateEntities.copyElements(elementType, storedElements, session.getFactory()))
+                    .containsAll(HibernateEntities.copyElements(elementType, elements, session.getFactory()));
         }
         return collection.isDirty() && elements.size() > storedElements.size()
                 && (storedElements.isEmpty() || !collection.needsRecreate(mapping));
-    }
-
-    private static Set<ElementValue> collectValues(
-            CollectionType type, Collection<?> elements, SessionFactoryImplementor factory) {
-        Type elementType = type.getElementType(factory);
-        return elements.stream().filter(Objects::nonNull)
-                .map(element -> new ElementValue(elementType, element, factory)).collect(Collectors.toSet());
-    }
-
-    /** Compares by the mapping: an embeddable may have no equals method, and that of a proxy may load it. */
-    private record ElementValue(Type type, Object value, SessionFactoryImplementor factory) {
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof ElementValue element && type.isEqual(value, element.value, factory);
-        }
-
-        @Override
-        public int hashCode() {
-            return type.getHashCode(value, factory);
-        }
     }
 }

@@ -1,6 +1,7 @@
 package io.xalog.spring;
 
 import io.xalog.spring.EntityState.PersistenceContext;
+import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -29,6 +30,8 @@ final class DetachedEntities {
     private final AtomicReference<Supplier<List<EntityState>>> unwatchedStates = new AtomicReference<>();
     private List<EntityState> beginStates = List.of();
     private boolean hasCompletionListener;
+    /** The holder's EntityManager, if a completing transaction has been suspended. Otherwise null. */
+    private EntityManager releasedManager;
 
     private DetachedEntities() {
     }
@@ -37,6 +40,14 @@ final class DetachedEntities {
         synchronized (INSTANCES) {
             return INSTANCES.computeIfAbsent(holder, key -> new DetachedEntities());
         }
+    }
+
+    void setReleasedManager(EntityManager manager) {
+        releasedManager = manager;
+    }
+
+    EntityManager getReleasedManager() {
+        return releasedManager;
     }
 
     void addStates(Supplier<List<EntityState>> supplier) {

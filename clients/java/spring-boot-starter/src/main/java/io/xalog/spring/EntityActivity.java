@@ -1,6 +1,8 @@
 package io.xalog.spring;
 
 import com.arjuna.ats.jta.common.jtaPropertyManager;
+import com.google.common.collect.Sets;
+import io.xalog.spring.EntityState.PersistenceContext;
 import jakarta.transaction.Status;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What one transaction has merged and written, as the JPA provider reports it. Only this proves that it saves
@@ -49,6 +52,8 @@ final class EntityActivity {
     private Set<Object> entityTypes;
     /** The instance through which the transaction has last written each tracked row, or null. */
     private Map<Row, Object> copiesByRow;
+    /** Each instance through which the transaction has written a tracked row. */
+    private final Map<Row, Set<Object>> writersByRow = new HashMap<>();
     private final Map<Row, Set<String>> writtenProperties = new HashMap<>();
     private final List<Supplier<Write>> pendingWrites = new ArrayList<>();
     private final Map<Object, EntityState> beginStates = new IdentityHashMap<>();
@@ -56,6 +61,10 @@ final class EntityActivity {
     private final Map<Object, EntityState> flushedMerges = new IdentityHashMap<>();
     /** Includes the merges before a clear, which a query's automatic flush may have written without an event. */
     private final Map<Object, Merge> latestMerges = new IdentityHashMap<>();
+    /** The instance that was last merged into each copy. */
+    private final Map<Object, Object> originalsByCopy = new IdentityHashMap<>();
+    /** By suspended instance, the stored state of the copy before its first merge, or null. */
+    private final Map<Object, EntityState> storedCopyStates = new IdentityHashMap<>();
     /** By instance, the properties in which its merge has replaced the transaction's change to another copy. */
     private final Map<Object, Set<String>> overwrittenProperties = new IdentityHashMap<>();
     /** By merged row, the properties that a later deletion has discarded. */
@@ -66,8 +75,9 @@ final class EntityActivity {
     private final Set<Property> callbackProperties = new HashSet<>();
     /** The values of the entity that the provider is flushing, or null if its row is not tracked. */
     private Object[] valuesBeforeCallbacks;
-    private boolean hasStatements;
-    private final Map<Object, Runnable> commitActions = new IdentityHashMap<>();
+    /** If that entity is a copy, its changes since the merge. */
+    private Set<String> changesBeforeCallbacks;
+    private final Map<Object, String> copiedInserts = new IdentityHashMap<>();
 
     /**
      * trackedStates has the entities that precede the transaction. newStateLookup returns the state of one that it
@@ -153,13 +163,20 @@ final class EntityActivity {
         return listWrittenProperties(findState(entity).getRow()).contains(name);
     }
 
-    /** Returns false if entity already has one. */
-    boolean addCommitAction(Object entity, Runnable action) {
-        return commitActions.putIfAbsent(entity, action) == null;
+    /** entity is a new element that a merge copies, or its owner. Returns false if it is already known. */
+    boolean addCopiedInsert(Object entity, String property) {
+        return copiedInserts.putIfAbsent(entity, property) == null;
     }
 
-    void runCommitActions() {
-        commitActions.values().forEach(Runnable::run);
+    /** Returns the property, or null. */
+    String findCopiedInsert(Object entity) {
+        return copiedInserts.get(entity);
+    }
+
+    void recordCommit() {
+        if (!copiedInserts.isEmpty()) {
+            CopiedInserts.markEntities(copiedInserts);
+        }
     }
 
     /** state has the values of its entity when the transaction began. */
@@ -215,6 +232,13 @@ final class EntityActivity {
         callbackProperties.add(new Property(row.entityType, name));
     }
 
+    /** Must precede a merge of entity. copyState supplies the stored state of the merge's target, or null. */
+    void recordStoredCopy(Object entity, Supplier<EntityState> copyState) {
+        if (!storedCopyStates.containsKey(entity) && newStateLookup.apply(entity) != null) {
+            storedCopyStates.put(entity, copyState.get());
+        }
+    }
+
     /** copyState supplies the current state of the merge's result, or null if no flush will write that. */
     void recordMerge(Object entity, Supplier<EntityState> copyState) {
         EntityState state = findState(entity);
@@ -223,6 +247,7 @@ final class EntityActivity {
             if (merge.copyState != null) {
                 latestMerges.put(entity, merge);
                 unflushedMerges.put(entity, merge.state);
+                originalsByCopy.put(merge.copyState.entity(), entity);
             }
         }
     }
@@ -231,9 +256,19 @@ final class EntityActivity {
         buildIndex();
         boolean mayHaveOtherCopy = !statesByEntity.containsKey(entity) || statesByEntity.size() > copiesByRow.size();
         valuesBeforeCallbacks = mayHaveOtherCopy && isRowTracked(row.get()) ? values.get() : null;
+        Merge merge = latestMerges.get(originalsByCopy.get(entity));
+        changesBeforeCallbacks =
+                merge == null || merge.copyState.entity() != entity ? null : merge.copyState.listChanges();
     }
 
-    void recordCallbackEnd(Supplier<Row> row, String[] names, Supplier<Object[]> values) {
+    void recordCallbackEnd(Object entity, Supplier<Row> row, String[] names, Supplier<Object[]> values) {
+        if (changesBeforeCallbacks != null) {
+            // A callback may change an embeddable in place. Unlike an exemption, this keeps a later change visible.
+            latestMerges.computeIfPresent(originalsByCopy.get(entity), (original, merge) -> new Merge(merge.state,
+                    merge.copyState.captureCurrentValues(
+                            Sets.difference(merge.copyState.listChanges(), changesBeforeCallbacks))));
+            changesBeforeCallbacks = null;
+        }
         Object[] oldValues = valuesBeforeCallbacks;
         valuesBeforeCallbacks = null;
         if (oldValues != null) {
@@ -246,18 +281,14 @@ final class EntityActivity {
         }
     }
 
-    /** The transaction may have updated any row with a statement, which raises no entity's event. */
-    void recordStatement() {
-        hasStatements = true;
-    }
-
-    boolean hasStatements() {
-        return hasStatements;
-    }
-
-    void recordFlush() {
+    void recordFlush(PersistenceContext context) {
         flushedMerges.putAll(unflushedMerges);
         unflushedMerges.clear();
+        // A merge shares mutable values, so the flush of a copy also saves their later changes in the original.
+        flushedMerges.replaceAll((entity, state) -> {
+            Object copy = latestMerges.get(entity).copyState.entity();
+            return context.isWritable(copy) ? state.captureCurrentValues(state.listSharedProperties(copy)) : state;
+        });
         resolveWrites();
     }
 
@@ -271,7 +302,10 @@ final class EntityActivity {
             Write write = supplier.get();
             if (write != null && (isRowTracked(write.row) || entityTypes.contains(write.row.entityType))) {
                 writtenProperties.computeIfAbsent(write.row, row -> new HashSet<>()).add(write.propertyName);
-                copiesByRow.replace(write.row, write.entity);
+                if (copiesByRow.containsKey(write.row)) {
+                    copiesByRow.put(write.row, write.entity);
+                    writersByRow.computeIfAbsent(write.row, row -> Sets.newIdentityHashSet()).add(write.entity);
+                }
             }
         }
         pendingWrites.clear();
@@ -320,6 +354,31 @@ final class EntityActivity {
     String findOverwrittenProperty(EntityState state) {
         return overwrittenProperties.getOrDefault(state.entity(), Set.of()).stream()
                 .filter(name -> !isDiscarded(state.entity(), name)).findFirst().orElse(null);
+    }
+
+    /** The properties in which a merge of state's entity has replaced another writer's value with the baseline. */
+    Set<String> listRestoredProperties(EntityState state) {
+        EntityState storedState = storedCopyStates.get(state.entity());
+        if (storedState == null) {
+            return Set.of();
+        }
+        Set<String> names = listWrittenProperties(state.getRow());
+        // The entity's own flush has replaced its baseline.
+        return writersByRow.getOrDefault(state.getRow(), Set.of()).contains(state.entity()) ? Set.of()
+                : state.listRestoredProperties(names, storedState, copiesByRow.get(state.getRow()));
+    }
+
+    /** Whether the transaction has written state's entity and another instance that may have other values. */
+    boolean hasConflictingWrites(EntityState state) {
+        resolveWrites();
+        Set<Object> writers = writersByRow.isEmpty() ? null : writersByRow.get(state.getRow());
+        if (writers == null || writers.size() == 1 || !writers.contains(state.entity())) {
+            return false;
+        }
+        Merge merge = latestMerges.get(state.entity());
+        return merge == null || writers.size() > 2 || !writers.contains(merge.copyState.entity())
+                || Stream.of(merge.state, merge.copyState).flatMap(merged -> merged.listChanges().stream())
+                        .anyMatch(name -> !callbackProperties.contains(new Property(state.getRow().entityType, name)));
     }
 
     boolean hasMerged(EntityState state) {

@@ -2,6 +2,7 @@ package io.xalog.spring;
 
 import io.xalog.spring.EntityActivity.Row;
 import io.xalog.spring.EntityState.PersistenceContext;
+import jakarta.persistence.EntityManager;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionSynchronizationRegistry;
@@ -17,7 +18,6 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -40,7 +40,7 @@ final class EntityChangeCheck {
     private record SuspendedManager(EntityManagerHolder holder, TransactionEntities owner, List<EntityState> states) {
         /** Includes the entities that the transaction has loaded into holder through its proxies and collections. */
         List<EntityState> listStates() {
-            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            PersistenceContext context = findContext(holder);
             List<EntityState> newStates = context == null ? List.of() : context.captureNewStates(states);
             List<EntityState> allStates =
                     newStates.isEmpty() ? states : Stream.concat(states.stream(), newStates.stream()).toList();
@@ -49,7 +49,7 @@ final class EntityChangeCheck {
 
         /** Returns null unless holder manages entity. */
         EntityState captureStoredState(Object entity) {
-            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            PersistenceContext context = findContext(holder);
             return context == null ? null : context.captureStoredState(entity);
         }
     }
@@ -57,6 +57,17 @@ final class EntityChangeCheck {
     EntityChangeCheck(PersistenceUnitCheck unitCheck, TransactionSynchronizationRegistry registry) {
         this.unitCheck = unitCheck;
         this.registry = registry;
+    }
+
+    /** Returns null if the EntityManager of holder is closed and will not flush. */
+    private static PersistenceContext findContext(EntityManagerHolder holder) {
+        try {
+            return EntityState.findOpenContext(holder.getEntityManager());
+        } catch (IllegalStateException emptyHolder) {
+            // Spring 7 removes an EntityManager from its holder when it closes it.
+            EntityManager manager = DetachedEntities.getInstance(holder).getReleasedManager();
+            return manager == null ? null : EntityState.findOpenContext(manager);
+        }
     }
 
     /** Must run once in the thread's transaction. execution is null if JTA began it. */
@@ -77,7 +88,7 @@ final class EntityChangeCheck {
     /** Must run while any JTA transaction begins. {@link #watchTransaction} may never follow. */
     void watchRollback() {
         for (EntityManagerHolder holder : BoundEntityManagers.listHolders(unitCheck)) {
-            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            PersistenceContext context = findContext(holder);
             if (context != null && !holder.isSynchronizedWithTransaction()) {
                 context.completeDelayedRollback();
                 DetachedEntities.getInstance(holder).watchNextCompletion(context);
@@ -94,7 +105,7 @@ final class EntityChangeCheck {
             holders.addAll(outer.listKnownHolders());
         }
         return holders.stream().anyMatch(holder -> {
-            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            PersistenceContext context = findContext(holder);
             return context != null
                     && (!context.isEmpty() || !DetachedEntities.getInstance(holder).listStates().isEmpty());
         });
@@ -107,7 +118,7 @@ final class EntityChangeCheck {
         }
         List<BooleanSupplier> tests = new ArrayList<>();
         for (EntityManagerHolder holder : BoundEntityManagers.listHolders(unitCheck)) {
-            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            PersistenceContext context = findContext(holder);
             if (context != null) {
                 List<EntityState> states = context.captureCurrentStates();
                 tests.add(() -> Stream.concat(states.stream(), context.captureNewStates(states).stream())
@@ -129,13 +140,15 @@ final class EntityChangeCheck {
         /** The EntityManagers that precede the transaction, with the entities that its rollback would detach. */
         private final Map<EntityManagerHolder, Supplier<List<EntityState>>> initialStates = new HashMap<>();
         private final List<SuspendedManager> suspendedManagers = new ArrayList<>();
+        /** For each EntityManager that the transaction's rollback may clear. */
+        private final Map<EntityManagerHolder, LazyLoads> lazyLoads = new HashMap<>();
         private final EntityActivity activity = new EntityActivity(
                 this::listTrackedStates, this::findNewState, this::findSuspendedEntity, this::checkSuspendedMerge);
         /** They update the baselines of the changes that the transaction saves. */
         private final List<Runnable> commitActions = new ArrayList<>();
         private List<EntityManagerHolder> holdersAtSuspension = List.of();
         /** Spring unbinds and closes the transaction's own EntityManagers before later hooks, and before the flush. */
-        private List<EntityManagerHolder> holdersAtCompletion = List.of();
+        private final Map<EntityManagerHolder, EntityManager> managersAtCompletion = new HashMap<>();
         private boolean hasXalogBranch;
         private boolean isCompleting;
         /** Spring's beforeCompletion hooks precede the flush, and its afterCommit hooks follow it. */
@@ -155,6 +168,7 @@ final class EntityChangeCheck {
                 Supplier<List<EntityState>> supplier = context.captureStoredStates();
                 // Only a flush replaces the stored values, so a read-only transaction need not copy them.
                 List<EntityState> states = isReadOnly ? List.of() : supplier.get();
+                lazyLoads.put(holder, new LazyLoads(context));
                 initialStates.put(holder, isReadOnly ? supplier : () -> states);
                 DetachedEntities.getInstance(holder).getBeginStates().forEach(activity::addBeginState);
             }
@@ -175,13 +189,16 @@ final class EntityChangeCheck {
 
         /** The changes that precede this transaction belong to owner, if there is one. */
         private void addSuspendedManager(EntityManagerHolder holder, TransactionEntities owner) {
-            PersistenceContext context = EntityState.findOpenContext(holder.getEntityManager());
+            PersistenceContext context = findContext(holder);
             if (context == null) {
                 return;
             }
             List<EntityState> states =
                     owner == null ? context.captureStoredStates().get() : context.captureCurrentStates();
             suspendedManagers.add(new SuspendedManager(holder, owner, states));
+            if (owner == null) {
+                lazyLoads.put(holder, new LazyLoads(context));
+            }
             if (!isReadOnly) {
                 DetachedEntities.getInstance(holder).captureCurrentStates().forEach(activity::addBeginState);
                 if (owner == null) {
@@ -198,7 +215,7 @@ final class EntityChangeCheck {
         /** Only Hibernate's events supply a row. */
         private Object findSuspendedEntity(Row row) {
             return suspendedManagers.stream()
-                    .map(manager -> EntityState.findOpenContext(manager.holder.getEntityManager()))
+                    .map(manager -> findContext(manager.holder))
                     .map(context -> HibernateRows.findEntity(context, row))
                     .filter(Objects::nonNull).findFirst().orElse(null);
         }
@@ -226,20 +243,19 @@ final class EntityChangeCheck {
             }
         }
 
-        /**
-         * An update to the value that a merged original has had all along undoes another writer's change. The marks
-         * of {@link OutdatedEntities} decide instead if that writer was a transaction of this thread.
-         */
+        /** A merge also copies the values that the original has not changed, over those of any other writer. */
         private void checkRestoredValues(EntityState state) {
-            if (!activity.hasMerged(state) || OutdatedEntities.isMarked(state.entity())) {
-                return;
-            }
-            Map<String, Object> baseline = state.getComparableBaseline();
-            activity.readWrittenValues(state).forEach((name, value) -> Assert.state(
-                    !baseline.containsKey(name) || !Objects.equals(value, baseline.get(name)),
-                    () -> "this transaction has merged an entity of a suspended EntityManager, and would undo another"
-                            + " one's change to " + state.entity().getClass().getName() + "." + name
-                            + "; load the entity inside the inner transaction, or join the outer one"));
+            Set<String> names = activity.listRestoredProperties(state);
+            Assert.state(names.isEmpty(), () -> "this transaction has merged an entity of a suspended EntityManager,"
+                    + " and would undo another one's change to " + state.entity().getClass().getName() + "."
+                    + Collections.min(names) + "; load the entity inside the inner transaction, or join the outer one");
+        }
+
+        /** A lazy load joins a suspended EntityManager without a transaction to this one, which then flushes both. */
+        private void checkConflictingWrites(EntityState state) {
+            Assert.state(!activity.hasConflictingWrites(state), () -> "this transaction has written two instances of"
+                    + " one " + state.entity().getClass().getName() + ", and one could undo the other; change only the"
+                    + " one that it has loaded itself, and not that of the suspended EntityManager");
         }
 
         private List<EntityState> listTrackedStates() {
@@ -258,9 +274,10 @@ final class EntityChangeCheck {
 
         @Override
         public void suspend() {
-            holdersAtSuspension =
-                    Stream.concat(BoundEntityManagers.listHolders(unitCheck).stream(), holdersAtCompletion.stream())
-                            .distinct().toList();
+            holdersAtSuspension = Stream.concat(BoundEntityManagers.listHolders(unitCheck).stream(),
+                    managersAtCompletion.keySet().stream()).distinct().toList();
+            managersAtCompletion.forEach(
+                    (holder, manager) -> DetachedEntities.getInstance(holder).setReleasedManager(manager));
             isSuspendedAfterFlush = isCompleting && !isActiveOnThread();
             suspendedTransaction.set(this);
         }
@@ -281,11 +298,9 @@ final class EntityChangeCheck {
         @Override
         public void beforeCompletion() {
             isCompleting = true;
-            holdersAtCompletion = BoundEntityManagers.listHolders(unitCheck);
-            if (TransactionSynchronizationManager.getResourceMap().values().stream()
-                    .anyMatch(ConnectionHolder.class::isInstance)) {
-                activity.recordStatement();
-            }
+            BoundEntityManagers.listHolders(unitCheck).stream().filter(holder -> findContext(holder) != null)
+                    .forEach(holder -> managersAtCompletion.put(holder, holder.getEntityManager()));
+            lazyLoads.values().forEach(LazyLoads::captureFinalStates);
             checkFailedChange();
         }
 
@@ -331,6 +346,9 @@ final class EntityChangeCheck {
                 }
             }
             for (SuspendedManager manager : suspendedManagers) {
+                if (manager.owner == null && activity.hasSavedChanges()) {
+                    manager.listStates().forEach(this::checkConflictingWrites);
+                }
                 if (hasWrites) {
                     checkStates(manager.listStates(), "belongs to a suspended EntityManager", "join the outer one");
                     manager.listStates().forEach(this::checkMerge);
@@ -349,8 +367,8 @@ final class EntityChangeCheck {
                             savedStates.values().forEach(DetachedEntities.getInstance(manager.holder)::addSavedState));
                 }
             }
-            if (hasWrites && activity.hasStatements()) {
-                listUnmanagedStoredStates().forEach(this::requireRowCheck);
+            if (hasWrites) {
+                requireRowChecks();
             }
             if (!isReadOnly) {
                 initialStates.keySet().forEach(
@@ -358,19 +376,23 @@ final class EntityChangeCheck {
             }
         }
 
-        private List<EntityState> listUnmanagedStoredStates() {
-            List<EntityState> states = new ArrayList<>();
-            listKnownHolders().forEach(holder -> states.addAll(DetachedEntities.getInstance(holder).listStates()));
-            for (SuspendedManager manager : suspendedManagers) {
-                manager.listStates().stream()
-                        .map(state -> manager.owner == null ? state : manager.captureStoredState(state.entity()))
-                        .filter(Objects::nonNull).forEach(states::add);
-            }
-            return states;
+        private void requireRowChecks() {
+            listKnownHolders().forEach(holder ->
+                    DetachedEntities.getInstance(holder).listStates().forEach(state -> requireRowCheck(state, null)));
+            suspendedManagers.forEach(manager -> manager.listStates()
+                    .forEach(state -> requireRowCheck(state, manager.owner == null ? null : manager)));
         }
 
-        private void requireRowCheck(EntityState state) {
-            commitActions.add(() -> OutdatedEntities.requireRowCheck(state.entity(), state.getComparableBaseline()));
+        /** ownedManager is null unless state includes the unflushed changes of its owner. */
+        private void requireRowCheck(EntityState state, SuspendedManager ownedManager) {
+            if (!OutdatedEntities.needsRowCheck(state.entity())) {
+                EntityState storedState =
+                        ownedManager == null ? state : ownedManager.captureStoredState(state.entity());
+                if (storedState != null) {
+                    commitActions.add(() ->
+                            OutdatedEntities.requireRowCheck(state.entity(), storedState.getComparableBaseline()));
+                }
+            }
         }
 
         private void markOutdatedProperties(
@@ -405,7 +427,8 @@ final class EntityChangeCheck {
         private Map<EntityState, EntityState> captureSavedStates(List<EntityState> states) {
             Map<EntityState, EntityState> savedStates = new IdentityHashMap<>();
             for (EntityState state : states) {
-                EntityState savedState = activity.getMergedState(state).captureWrittenState(activity);
+                EntityState savedState = activity.getMergedState(state)
+                        .captureCurrentValues(activity.listWrittenProperties(state.getRow()));
                 if (savedState != state) {
                     savedStates.put(state, savedState);
                     recordSupersededChanges(state);
@@ -437,17 +460,27 @@ final class EntityChangeCheck {
             if (status == STATUS_COMMITTED) {
                 return;
             }
-            initialStates.keySet().forEach(
-                    holder -> EntityState.getContext(holder.getEntityManager()).completeDelayedRollback());
+            initialStates.forEach((holder, states) -> {
+                EntityState.getContext(holder.getEntityManager()).completeDelayedRollback();
+                detachLazyLoads(holder, states);
+            });
             for (SuspendedManager manager : suspendedManagers) {
-                PersistenceContext context = EntityState.findOpenContext(manager.holder.getEntityManager());
+                PersistenceContext context = findContext(manager.holder);
                 if (context != null && context.isEmpty()) {
                     // A lazy load has joined it to this transaction, whose rollback has cleared it.
                     List<EntityState> states = manager.states;
                     DetachedEntities.getInstance(manager.holder).addStates(() -> states);
+                    detachLazyLoads(manager.holder, () -> states);
                 } else if (context != null && hasXalogBranch) {
                     discardChanges(manager, context);
                 }
+            }
+        }
+
+        private void detachLazyLoads(EntityManagerHolder holder, Supplier<List<EntityState>> earlierStates) {
+            LazyLoads loads = lazyLoads.get(holder);
+            if (loads != null) {
+                DetachedEntities.getInstance(holder).addStates(() -> loads.listStates(earlierStates.get()));
             }
         }
 
@@ -477,7 +510,7 @@ final class EntityChangeCheck {
             public void afterCompletion(int status) {
                 if (status == Status.STATUS_COMMITTED) {
                     commitActions.forEach(Runnable::run);
-                    activity.runCommitActions();
+                    activity.recordCommit();
                     return;
                 }
                 initialStates.forEach((holder, states) -> DetachedEntities.getInstance(holder).addStates(states));

@@ -63,6 +63,15 @@ interface EntityState {
             return List.of();
         }
 
+        /** Whether a flush writes the changes of entity. */
+        default boolean isWritable(Object entity) {
+            return false;
+        }
+
+        default List<Object> listProxies() {
+            return List.of();
+        }
+
         /** Whether it only waits for the completion of its transaction. */
         default boolean isClosed() {
             return false;
@@ -113,9 +122,14 @@ interface EntityState {
     /** The same entity, with its current values as the baseline. */
     EntityState captureCurrentState();
 
-    /** The same entity, with the current values of the properties that activity has written as their baseline. */
-    default EntityState captureWrittenState(EntityActivity activity) {
+    /** The same entity, with the current values of the properties in names as their baseline. */
+    default EntityState captureCurrentValues(Set<String> names) {
         return this;
+    }
+
+    /** The properties in which the entity and copy, an instance of its row, have the same mutable object. */
+    default Set<String> listSharedProperties(Object copy) {
+        return Set.of();
     }
 
     /** The names of the changed properties. */
@@ -129,6 +143,19 @@ interface EntityState {
      */
     default Set<String> listOutdatedProperties(Set<String> names, EntityState reference, Object copy) {
         return Set.of();
+    }
+
+    /**
+     * Those of names in which copy, which may be null, has the baseline, although the row had another value in
+     * storedState. Both belong to this row.
+     */
+    default Set<String> listRestoredProperties(Set<String> names, EntityState storedState, Object copy) {
+        return Set.of();
+    }
+
+    /** The entities and proxies to which the entity's loaded values refer. */
+    default List<Object> listReferences() {
+        return List.of();
     }
 
     /** A new map with the baseline of each property whose value may be compared with a later read of its column. */

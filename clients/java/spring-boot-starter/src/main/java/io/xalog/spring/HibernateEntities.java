@@ -1,5 +1,8 @@
 package io.xalog.spring;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.xalog.spring.EntityActivity.Row;
@@ -13,6 +16,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.hibernate.Hibernate;
 import org.hibernate.HibernateException;
 import org.hibernate.SessionEventListener;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
@@ -35,12 +41,14 @@ import org.hibernate.engine.spi.CascadingActions;
 import org.hibernate.engine.spi.EntityEntry;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.engine.spi.SessionImplementor;
+import org.hibernate.engine.spi.Status;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.EntityPersister;
 import org.hibernate.proxy.HibernateProxy;
 import org.hibernate.resource.transaction.backend.jta.internal.JtaTransactionCoordinatorImpl;
 import org.hibernate.type.BasicType;
 import org.hibernate.type.CollectionType;
+import org.hibernate.type.ComponentType;
 import org.hibernate.type.CompositeType;
 import org.hibernate.type.Type;
 import org.hibernate.type.descriptor.java.spi.FormatMapperBasedJavaType;
@@ -99,6 +107,23 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
     }
 
+    @Override
+    public boolean isWritable(Object entity) {
+        EntityEntry entry = session.getPersistenceContextInternal().getEntry(entity);
+        return entry != null && entry.getStatus() == Status.MANAGED && entry.getLoadedState() != null;
+    }
+
+    @Override
+    public List<Object> listProxies() {
+        try {
+            return Stream.ofNullable(session.getPersistenceContextInternal().getEntityHoldersByKey())
+                    .flatMap(holders -> holders.values().stream()).map(holder -> holder.getProxy())
+                    .filter(Objects::nonNull).toList();
+        } catch (LinkageError missingMethod) {
+            return List.of();
+        }
+    }
+
     /** A flush replaces the array of stored values, and leaves the old one unchanged. */
     private record ManagedEntity(Object entity, Object identifier, EntityPersister persister, Object[] storedValues) {
     }
@@ -133,6 +158,32 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         ManagedEntity managed = new ManagedEntity(entity, entry.getId(), entry.getPersister(), entry.getLoadedState());
         return captureStates(List.of(managed),
                 value -> value != null && session.getPersistenceContextInternal().isEntryFor(value)).get(0);
+    }
+
+    /**
+     * Loads what a merge of original is about to load and overwrite. Returns the stored state of that copy, or null.
+     */
+    EntityState loadCopy(String entityName, Object original) {
+        EntityPersister persister = session.getEntityPersister(entityName, original);
+        Object copy = Hibernate.unproxy(
+                session.get(persister.getEntityName(), persister.getIdentifier(original, session)));
+        if (copy != null) {
+            loadCollections(persister.getPropertyTypes(), persister.getValues(original), persister.getValues(copy));
+        }
+        return captureStoredState(copy);
+    }
+
+    private static void loadCollections(Type[] types, Object[] values, Object[] copyValues) {
+        for (int index = 0; index < types.length; index++) {
+            if (values[index] instanceof PersistentCollection<?> collection && collection.wasInitialized()) {
+                Hibernate.initialize(copyValues[index]);
+            } else if (types[index] instanceof ComponentType component
+                    && component.getReturnedClass().isInstance(values[index])
+                    && component.getReturnedClass().isInstance(copyValues[index])) {
+                loadCollections(component.getSubtypes(), component.getPropertyValues(values[index]),
+                        component.getPropertyValues(copyValues[index]));
+            }
+        }
     }
 
     @Override
@@ -229,8 +280,30 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                     && values[index] != LazyPropertyInitializer.UNFETCHED_PROPERTY
                     && (copy == null || !mapping.isShared(index, values[index], copyValues[index]))
                     && (copy == null || !(reference instanceof State known)
-                            || known.baseline[index] instanceof CollectionValue value && value.elements == null
+                            || lacksLoadedElements(mapping.copyProperty(index, values[index]), known.baseline[index])
                             || mapping.isChanged(index, copyValues[index], known.baseline[index])));
+        }
+
+        @Override
+        public Set<String> listRestoredProperties(Set<String> names, EntityState storedState, Object copy) {
+            if (copy == null || !(storedState instanceof State stored)) {
+                return Set.of();
+            }
+            Object[] copyValues = mapping.persister.getValues(copy);
+            return listNames(index -> names.contains(mapping.names[index])
+                    && mapping.kinds[index] != PropertyKind.IGNORED
+                    && baseline[index] != LazyPropertyInitializer.UNFETCHED_PROPERTY
+                    && !mapping.isChanged(index, copyValues[index], baseline[index])
+                    && !isStoredAs(mapping.completeCopy(index, baseline[index]),
+                            mapping.completeCopy(index, stored.baseline[index])));
+        }
+
+        @Override
+        public List<Object> listReferences() {
+            Object[] values = mapping.persister.getValues(entity);
+            return IntStream.range(0, values.length).boxed().flatMap(
+                    index -> streamReferences(mapping.types[index], values[index], mapping.persister.getFactory()))
+                    .toList();
         }
 
         @Override
@@ -282,12 +355,19 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
 
         @Override
-        public EntityState captureWrittenState(EntityActivity activity) {
-            return activity.listWrittenProperties(getRow()).isEmpty() ? this : captureState(mapping.persister, () -> {
+        public EntityState captureCurrentValues(Set<String> names) {
+            return names.isEmpty() ? this : captureState(mapping.persister, () -> {
                 Object[] values = mapping.copyCurrentValues(entity);
-                Arrays.setAll(values, index -> isWritten(activity, index) ? values[index] : baseline[index]);
+                Arrays.setAll(values, index -> names.contains(mapping.names[index]) ? values[index] : baseline[index]);
                 return new State(entity, identifier, mapping, values);
             });
+        }
+
+        @Override
+        public Set<String> listSharedProperties(Object copy) {
+            Object[] values = mapping.persister.getValues(entity);
+            Object[] copyValues = mapping.persister.getValues(copy);
+            return listNames(index -> mapping.isShared(index, values[index], copyValues[index]));
         }
     }
 
@@ -392,10 +472,77 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                     || kind == PropertyKind.IMMUTABLE && Objects.equals(value, copy)) {
                 return false;
             }
-            SessionFactoryImplementor factory = persister.getFactory();
-            return !Objects.equals(copyValue(types[index], value, factory, false),
-                    kind == PropertyKind.IMMUTABLE ? copyValue(types[index], copy, factory, false) : copy);
+            return !Objects.equals(copyProperty(index, value), completeCopy(index, copy));
         }
+
+        Object copyProperty(int index, Object value) {
+            return copyValue(types[index], value, persister.getFactory(), false);
+        }
+
+        /** A baseline has an immutable value itself, instead of its form from {@link #copyProperty}. */
+        Object completeCopy(int index, Object copy) {
+            return kinds[index] == PropertyKind.IMMUTABLE ? copyProperty(index, copy) : copy;
+        }
+    }
+
+    private static Stream<Object> streamReferences(Type type, Object value, SessionFactoryImplementor factory) {
+        if (value == null || value == LazyPropertyInitializer.UNFETCHED_PROPERTY) {
+            return Stream.empty();
+        }
+        if (type instanceof CollectionType collection) {
+            Type elementType = collection.getElementType(factory);
+            return listLoadedElements(value).stream()
+                    .flatMap(element -> streamReferences(elementType, element, factory));
+        }
+        if (type.isComponentType() && !type.isAssociationType() && type instanceof CompositeType composite) {
+            Object[] values = composite.getPropertyValues(value);
+            return IntStream.range(0, composite.getSubtypes().length).boxed()
+                    .flatMap(index -> streamReferences(composite.getSubtypes()[index], values[index], factory));
+        }
+        return type.isAssociationType() ? Stream.of(value) : Stream.empty();
+    }
+
+    /** Whether value has a loaded collection, at any depth, whose elements are unknown in baseline. Both are copies. */
+    private static boolean lacksLoadedElements(Object value, Object baseline) {
+        if (value instanceof List<?> fields && baseline instanceof List<?> baselineFields) {
+            return Streams.zip(fields.stream(), baselineFields.stream(), HibernateEntities::lacksLoadedElements)
+                    .anyMatch(Boolean::booleanValue);
+        }
+        return baseline instanceof CollectionValue known && known.elements == null
+                && !(value instanceof CollectionValue collection && collection.elements == null);
+    }
+
+    /** Whether a row into which value was written could have storedValue. Both are copies. */
+    private static boolean isStoredAs(Object value, Object storedValue) {
+        if (value instanceof CollectionValue collection && storedValue instanceof CollectionValue stored) {
+            if (collection.elements == null || stored.elements == null) {
+                return true;
+            }
+            // A table has no order.
+            List<Object> remainingElements = new LinkedList<>(stored.elements);
+            return collection.elements.size() == stored.elements.size()
+                    && collection.elements.stream().allMatch(element -> removeMatch(remainingElements, element));
+        }
+        if (value instanceof List<?> || storedValue instanceof List<?>) {
+            // An embeddable without values is loaded as null.
+            List<?> fields = value instanceof List<?> list ? list : List.of();
+            List<?> storedFields = storedValue instanceof List<?> list ? list : List.of();
+            return IntStream.range(0, Math.max(fields.size(), storedFields.size())).allMatch(index ->
+                    isStoredAs(Iterables.get(fields, index, null), Iterables.get(storedFields, index, null)));
+        }
+        return Objects.equals(value, storedValue) || value instanceof BasicValue basic
+                && storedValue instanceof BasicValue stored
+                && ColumnValues.isStoredAs(basic.convertToColumnValue(), stored.convertToColumnValue());
+    }
+
+    private static boolean removeMatch(List<Object> storedElements, Object element) {
+        for (Iterator<Object> iterator = storedElements.iterator(); iterator.hasNext();) {
+            if (isStoredAs(element, iterator.next())) {
+                iterator.remove();
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns an immutable form that equals that of each value which the database would store in the same way. */
@@ -410,7 +557,9 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                 return new CollectionValue(null, false, Set.of());
             }
             Type elementType = collectionType.getElementType(factory);
-            return new CollectionValue(isUnloadedCollection(value) ? null : copyElements(elementType, value, factory),
+            Object elements = isStored && elementType.isComponentType() ? selectStoredElements(value) : value;
+            return new CollectionValue(
+                    isUnloadedCollection(value) ? null : copyElements(elementType, elements, factory),
                     isDirty, isDirty && elementType.isEntityType() ? listChangedElements(value, factory) : Set.of());
         }
         if (type.isAssociationType()) {
@@ -424,6 +573,15 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                     .toList();
         }
         return new BasicValue(type, type.deepCopy(value, factory));
+    }
+
+    /** A change inside an embeddable leaves its collection clean, so only the snapshot has the stored value. */
+    private static Object selectStoredElements(Object value) {
+        Object snapshot = value instanceof PersistentCollection<?> collection ? collection.getStoredSnapshot() : null;
+        if (value instanceof Set && snapshot instanceof Map<?, ?> map) {
+            return HashMultiset.create(map.values());
+        }
+        return snapshot instanceof List || value instanceof Map && snapshot instanceof Map ? snapshot : value;
     }
 
     /** The entities that the application has added to value or removed from it, compared by identity. */
@@ -450,15 +608,18 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                 : factory.getPersistenceUnitUtil().getIdentifier(element) != null;
     }
 
-    private static List<?> copyElements(Type type, Object collection, SessionFactoryImplementor factory) {
+    /** Has one value, as from {@link #copyValue}, for each element of a collection, a map or an array. */
+    static Collection<?> copyElements(Type type, Object collection, SessionFactoryImplementor factory) {
         if (collection instanceof Map<?, ?> map) {
             return map.entrySet().stream()
                     .map(entry -> Arrays.asList(entry.getKey(), copyValue(type, entry.getValue(), factory, false)))
-                    .toList();
+                    .collect(Collectors.toCollection(HashMultiset::create));
         }
         Object[] elements = collection instanceof Collection<?> values ? values.toArray()
                 : ObjectUtils.toObjectArray(collection);
-        return Stream.of(elements).map(element -> copyValue(type, element, factory, false)).toList();
+        List<?> copies = Stream.of(elements).map(element -> copyValue(type, element, factory, false)).toList();
+        // Two instances of one set may iterate in different orders.
+        return collection instanceof Set || collection instanceof Multiset ? HashMultiset.create(copies) : copies;
     }
 
     private record BasicValue(Type type, Object value) {
@@ -484,14 +645,17 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             return format.toString(format.getJavaTypeClass().cast(value));
         }
 
+        /** Values of other classes may be equal without equal hash codes. */
         @Override
         public int hashCode() {
-            return 0;
+            Object columnValue = type.isMutable() ? null : convertToColumnValue();
+            return columnValue instanceof String || columnValue instanceof Long || columnValue instanceof Integer
+                    || columnValue instanceof UUID ? columnValue.hashCode() : 0;
         }
     }
 
     /** elements is null if they are unknown, and changedElements then has the queued additions. */
-    private record CollectionValue(List<?> elements, boolean isDirty, Set<Object> changedElements) {
+    private record CollectionValue(Collection<?> elements, boolean isDirty, Set<Object> changedElements) {
         @Override
         public boolean equals(Object other) {
             return other instanceof CollectionValue value && (elements == null || value.elements == null

@@ -95,7 +95,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
     }
 
     /** Returns null for an uninitialized proxy, which has no values. */
-    private static Object findInstance(Object entity) {
+    static Object findInstance(Object entity) {
         return Hibernate.isInitialized(entity) ? Hibernate.unproxy(entity) : null;
     }
 
@@ -130,6 +130,8 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
                 EntityActivity.publishEvent(activity -> activity.recordMergeStart(entity,
                         row -> new HibernateEntities(session).captureStoredState(
                                 session.getPersistenceContextInternal().getEntity((EntityKey) row.key()))));
+                EntityActivity.publishEvent(activity -> activity.recordStoredCopy(
+                        entity, () -> new HibernateEntities(session).loadCopy(event.getEntityName(), entity)));
             }
         }
 
@@ -157,7 +159,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
         if (!ObjectUtils.isEmpty((Object) event.getDirtyProperties())) {
             checkRow(event.getSession(), persister.getEntityName(), event.getEntity());
         }
-        EntityActivity.publishEvent(activity -> activity.recordCallbackEnd(
+        EntityActivity.publishEvent(activity -> activity.recordCallbackEnd(event.getEntity(),
                 () -> createRow(event), persister.getPropertyNames(), () -> persister.getValues(event.getEntity())));
     }
 
@@ -194,11 +196,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
 
     @Override
     public void onFlush(FlushEvent event) {
-        // An update query raises no event, but leaves an action that invalidates the caches after the transaction.
-        if (event.getSession().getActionQueue().hasAfterTransactionActions()) {
-            EntityActivity.publishEvent(EntityActivity::recordStatement);
-        }
-        EntityActivity.publishEvent(EntityActivity::recordFlush);
+        EntityActivity.publishEvent(activity -> activity.recordFlush(new HibernateEntities(event.getSession())));
     }
 
     @Override
@@ -311,9 +309,8 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
         if (event.getCollection() != null && event.getAffectedOwnerIdOrNull() != null) {
             String role = event.getCollection().getRole();
             Object owner = event.getAffectedOwnerOrNull();
-            // Only the other kinds of collection can overwrite an element that they have not loaded.
+            // Only an inverse collection is known to keep the rows that it has not loaded. Even a set may be recreated.
             if (role != null && owner != null && OutdatedEntities.isMarked(owner)
-                    && !(event.getCollection() instanceof Set)
                     && !factory.getMappingMetamodel().getCollectionDescriptor(role).isInverse()) {
                 OutdatedEntities.checkWrite(
                         owner, createCollectionWrite(role, event).propertyName()::equals, name -> true);

@@ -4,8 +4,6 @@ import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.google.common.collect.MapMaker;
 import jakarta.transaction.Status;
 import jakarta.transaction.TransactionSynchronizationRegistry;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -43,7 +41,12 @@ final class OutdatedEntities {
         }
     }
 
-    /** A booking has run statements, and only a read of the row can tell whether they have changed baseline. */
+    static boolean needsRowCheck(Object entity) {
+        ExpectedRow row = EXPECTED_ROWS.get(entity);
+        return row != null && row.needsCheck;
+    }
+
+    /** A booking's statements raise no event, so only a read of the row can tell whether they have changed baseline. */
     static void requireRowCheck(Object entity, Map<String, Object> baseline) {
         ExpectedRow row = EXPECTED_ROWS.computeIfAbsent(entity, key -> new ExpectedRow());
         // Unlike putIfAbsent, this keeps a saved null.
@@ -63,21 +66,12 @@ final class OutdatedEntities {
         EXPECTED_ROWS.remove(entity);
         if (storedValues != null) {
             row.values.forEach((name, expected) -> {
-                if (!isStoredAs(expected, storedValues.apply(name))
+                if (!ColumnValues.isStoredAs(expected, storedValues.apply(name))
                         && (expected instanceof Number || Objects.equals(expected, currentValues.apply(name)))) {
                     markProperties(entity, Set.of(), Set.of(name), true);
                 }
             });
         }
-    }
-
-    /** A column may round a decimal, and pad a string. */
-    private static boolean isStoredAs(Object value, Object storedValue) {
-        if (value instanceof BigDecimal decimal && storedValue instanceof BigDecimal stored) {
-            return decimal.setScale(stored.scale(), RoundingMode.HALF_UP).equals(stored);
-        }
-        return value instanceof String text && storedValue instanceof String stored
-                ? text.stripTrailing().equals(stored.stripTrailing()) : Objects.equals(value, storedValue);
     }
 
     /**

@@ -1,44 +1,36 @@
 package io.xalog.spring;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.xalog.spring.XalogAutoConfigurationTest.ManagedPool;
+import io.xalog.spring.JpaConfigurations.GeneratedIdentifier;
 import jakarta.persistence.CascadeType;
 import jakarta.persistence.CollectionTable;
 import jakarta.persistence.ElementCollection;
 import jakarta.persistence.Embeddable;
 import jakarta.persistence.Embedded;
 import jakarta.persistence.Entity;
-import jakarta.persistence.GeneratedValue;
-import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
+import jakarta.persistence.JoinTable;
+import jakarta.persistence.ManyToMany;
 import jakarta.persistence.ManyToOne;
+import jakarta.persistence.MapKeyColumn;
 import jakarta.persistence.OneToMany;
 import jakarta.persistence.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import javax.sql.DataSource;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.hibernate.Hibernate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.springframework.context.ConfigurableApplicationContext;
-import org.springframework.context.annotation.Bean;
-import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
-import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
-import org.springframework.transaction.support.TransactionSynchronization;
-import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.annotation.Propagation;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** A change to a collection of a suspended or detached entity is written exactly once, or refused. */
-class CollectionChangeTest extends DatabaseFixture {
-    private ConfigurableApplicationContext jpaContext;
-
+class CollectionChangeTest extends EntityFixture {
     @Entity(name = "Cart")
     @Table(name = "carts")
     static class Cart {
@@ -52,6 +44,16 @@ class CollectionChangeTest extends DatabaseFixture {
         @ElementCollection
         @CollectionTable(name = "fees")
         Set<Fee> fees;
+        @ElementCollection
+        @CollectionTable(name = "discounts")
+        Set<Discount> discounts;
+        @ElementCollection
+        @CollectionTable(name = "prices")
+        @MapKeyColumn(name = "currency")
+        Map<String, Integer> prices;
+        @ManyToMany(cascade = CascadeType.ALL)
+        @JoinTable(name = "favorites")
+        Set<Item> favorites;
         @Embedded
         Delivery delivery;
 
@@ -69,6 +71,10 @@ class CollectionChangeTest extends DatabaseFixture {
     }
 
     @Embeddable
+    record Discount(String code, int amount) {
+    }
+
+    @Embeddable
     static class Delivery {
         String city;
         @ManyToOne(cascade = CascadeType.ALL)
@@ -83,44 +89,26 @@ class CollectionChangeTest extends DatabaseFixture {
 
     @Entity(name = "Item")
     @Table(name = "items")
-    static class Item {
-        @Id
-        @GeneratedValue(strategy = GenerationType.IDENTITY)
-        Integer id;
+    static class Item extends GeneratedIdentifier {
         @ManyToOne
         Cart cart;
-    }
-
-    static class CartFactory {
-        @Bean
-        LocalContainerEntityManagerFactoryBean createFactoryBean(DataSource source) {
-            LocalContainerEntityManagerFactoryBean bean =
-                    new JpaConfigurations.SpringFactory().createFactoryBean(source);
-            bean.setManagedTypes(PersistenceManagedTypes.of(Cart.class.getName(), Item.class.getName()));
-            return bean;
-        }
-    }
-
-    @BeforeAll
-    void startJpaContext() {
-        jpaContext = startContext(Map.of(), ManagedPool.class, CartFactory.class);
-    }
-
-    @AfterAll
-    void stopJpaContext() {
-        jpaContext.close();
     }
 
     @BeforeEach
     void resetTables() {
         plainTemplate.execute("""
-                DROP TABLE IF EXISTS carts, items, coupons, fees, stops, notes;
+                DROP TABLE IF EXISTS carts, items, coupons, fees, stops, notes, discounts, favorites, prices;
                 CREATE TABLE carts (id int, city text, gift_id int);
                 CREATE TABLE items (id serial, cart_id int);
                 CREATE TABLE coupons (cart_id int, coupons text);
                 CREATE TABLE fees (cart_id int, amount int);
                 CREATE TABLE stops (cart_id int, stops text);
                 CREATE TABLE notes (cart_id int, notes text);
+                CREATE TABLE discounts (cart_id int, code text, amount int);
+                CREATE TABLE favorites (cart_id int, favorites_id int);
+                CREATE TABLE prices (cart_id int, currency text, prices int);
+                INSERT INTO prices VALUES (1, 'NOK', 10), (1, 'EUR', 1);
+                INSERT INTO discounts VALUES (1, 'early', 5);
                 INSERT INTO carts VALUES (1, 'Oslo');
                 INSERT INTO items (cart_id) VALUES (1);
                 INSERT INTO coupons VALUES (1, 'first'), (1, 'second');
@@ -134,7 +122,7 @@ class CollectionChangeTest extends DatabaseFixture {
     }
 
     private static void commitMerge(Request request, Cart cart) {
-        EntityFixture.commitWork(request, () -> request.getCurrentManager().merge(cart));
+        commitWork(request, () -> request.getCurrentManager().merge(cart));
     }
 
     private void assertRowCount(int expectedCount, String table) {
@@ -233,7 +221,7 @@ class CollectionChangeTest extends DatabaseFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void innerBookingMayFollowAQueuedAddition(boolean loadsItems) throws Throwable {
-        runCartRequest((request, cart) -> EntityFixture.commitWork(request, () -> {
+        runCartRequest((request, cart) -> commitWork(request, () -> {
             cart.addItem();
             bookSlot(request, () -> {
                 if (loadsItems) {
@@ -247,17 +235,11 @@ class CollectionChangeTest extends DatabaseFixture {
 
     /** Replaces an element of cart.coupons and merges cart once, in a REQUIRES_NEW booking of an afterCommit hook. */
     private void replaceCouponAfterCommit(Request request, Cart cart) {
-        request.createTemplate().executeWithoutResult(status ->
-                TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
-                    @Override
-                    public void afterCommit() {
-                        bookSlot(request, () -> {
-                            cart.coupons.remove("first");
-                            cart.coupons.add("third");
-                            request.getCurrentManager().merge(cart);
-                        });
-                    }
-                }));
+        bookAfterCommit(request, () -> {
+            cart.coupons.remove("first");
+            cart.coupons.add("third");
+            request.getCurrentManager().merge(cart);
+        });
     }
 
     @Test
@@ -271,31 +253,135 @@ class CollectionChangeTest extends DatabaseFixture {
     }
 
     @Test
-    void knownBugMergeInAnAfterCommitHookInsertsAnElementOfALazySetOnce() throws Throwable {
-        runCartRequest(this::replaceCouponAfterCommit);
-        assertCounters(sailing, 0, 100);
-        List<String> coupons = plainTemplate.queryForList("SELECT coupons FROM coupons ORDER BY 1", String.class);
-        assertThrows(AssertionError.class, () -> assertEquals(List.of("second", "third"), coupons),
-                "journal/bugs/lazy-load-makes-one-merge-insert-twice.md appears to be fixed");
+    void mergeOfALazilyLoadedSetInAnAfterCommitHookIsRefused() throws Throwable {
+        runCartRequest((request, cart) -> assertRefused("Cart.coupons", () -> replaceCouponAfterCommit(request, cart)));
+        assertCounters(sailing, 1, 0);
+        assertEquals(List.of("first", "second"),
+                plainTemplate.queryForList("SELECT coupons FROM coupons ORDER BY 1", String.class));
     }
 
-    private static void addNote(Request request, String note) {
-        request.getCurrentManager().find(Cart.class, 1).delivery.notes.add(note);
+    private static Cart findCart(Request request) {
+        return request.getCurrentManager().find(Cart.class, 1);
+    }
+
+    private static void addElement(Cart cart, String table, int value) {
+        if (table.equals("notes")) {
+            cart.delivery.notes.add("note " + value);
+        } else {
+            Fee fee = new Fee();
+            fee.amount = value;
+            cart.fees.add(fee);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"fees, Cart.fees, 4", "notes, Cart.delivery, 2"})
+    void outerFlushDoesNotDeleteAnInnerBookingsElement(String table, String property, int rowCount) throws Throwable {
+        runCartRequest((request, cart) -> {
+            commitWork(request, () -> addElement(cart, table, 10));
+            assertRefused(property, () -> commitWork(request, () -> {
+                addElement(cart, table, 11);
+                bookSlot(request, () -> addElement(findCart(request), table, 12));
+            }));
+        });
+        assertCounters(sailing, 0, 100);
+        assertRowCount(rowCount, table);
+    }
+
+    /** Hibernate rewrites a set whose elements have no equals method in each flush. */
+    @Test
+    void innerBookingMayLoadASetThatTheOuterFlushRewrites() throws Throwable {
+        plainTemplate.update("INSERT INTO fees SELECT 1, generate_series(3, 20)");
+        runCartRequest((request, cart) -> commitWork(request, () -> {
+            assertEquals(20, cart.fees.size());
+            bookSlot(request, () -> assertEquals(20, findCart(request).fees.size()));
+        }));
+        assertRowCount(20, "fees");
     }
 
     @Test
-    void knownBugOuterFlushKeepsAnInnerBookingsElementOfAnEmbeddedList() throws Throwable {
+    void bookingIsRefusedAfterAnEarlierChangeInsideAnElement() throws Throwable {
         runCartRequest((request, cart) -> {
-            request.createTemplate().executeWithoutResult(status -> addNote(request, "first"));
-            request.createTemplate().executeWithoutResult(status -> {
-                addNote(request, "outer");
-                jpaContext.getBean(XalogNodes.class).getSession("inventory").increment(new byte[] {1}, 1);
-                bookSlot(request, () -> addNote(request, "inner"));
-            });
+            cart.fees.iterator().next().amount += 10;
+            request.rollBackTransaction();
+            assertRefused("Cart.fees", () -> bookSlot(request, () -> { }));
         });
-        assertCounters(sailing, 0, 100);
-        List<String> notes = plainTemplate.queryForList("SELECT notes FROM notes ORDER BY 1", String.class);
-        assertThrows(AssertionError.class, () -> assertEquals(List.of("first", "inner", "outer"), notes),
-                "journal/bugs/outer-flush-undoes-embedded-collection.md appears to be fixed");
+    }
+
+    @Test
+    void bookingThatChangesALazilyLoadedSetAndItsOwnCopyIsRefused() throws Throwable {
+        runCartRequest((request, cart) -> assertRefused("two instances of one " + Cart.class.getName(),
+                () -> bookAfterCommit(request, () -> {
+                    addElement(cart, "fees", 11);
+                    addElement(findCart(request), "fees", 12);
+                })));
+        assertCounters(sailing, 1, 0);
+        assertRowCount(2, "fees");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', value = {"coupons; 'third'; 3", "fees; 3; 3", "notes; 'other'; 1",
+        "prices; 'SEK', 11; 3"}, quoteCharacter = '"')
+    void innerMergeOfAnUnchangedEntityKeepsAnotherRequestsElement(String table, String values, int expectedCount)
+            throws Throwable {
+        runCartRequest((request, cart) -> {
+            List.of(cart.coupons, cart.fees, cart.delivery.notes, cart.prices, cart.items)
+                    .forEach(Hibernate::initialize);
+            Runnable merge = () -> commitWork(request, () -> commitMerge(request, cart));
+            merge.run();
+            plainTemplate.update("INSERT INTO " + table + " VALUES (1, " + values + ")");
+            // Hibernate rewrites only a map, and a set whose elements have no equals method.
+            if (table.equals("prices") || table.equals("fees")) {
+                assertRefused("Cart." + table, merge::run);
+            } else {
+                merge.run();
+            }
+        });
+        assertRowCount(expectedCount, table);
+    }
+
+    @Test
+    void detachedEntityWithANewElementOfAManyToManySetMayBeMerged() throws Throwable {
+        runCartRequest((request, cart) -> {
+            assertEquals(0, cart.favorites.size());
+            request.rollBackTransaction();
+            cart.favorites.add(new Item());
+            bookSlot(request, () -> request.manager().merge(cart));
+            assertRefused("Cart.favorites", () -> commitMerge(request, cart));
+        });
+        assertRowCount(1, "favorites");
+    }
+
+    @Test
+    void entityWithASetOfRecordsMayBeMergedRepeatedly() throws Throwable {
+        runCartRequest((request, cart) -> {
+            assertEquals(1, cart.discounts.size());
+            request.rollBackTransaction();
+            for (int index = 0; index < 3; index++) {
+                commitMerge(request, cart);
+                request.manager().clear();
+            }
+        });
+        assertRowCount(1, "discounts");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeToAnElementThatAFailedTransactionHasLoadedIsRefused(boolean isSuspended) throws Throwable {
+        runCartRequest((request, cart) -> {
+            Runnable work = () -> cart.items.get(0).cart = null;
+            if (isSuspended) {
+                TransactionTemplate scope = request.createTemplate();
+                scope.setPropagationBehavior(Propagation.SUPPORTS.value());
+                scope.executeWithoutResult(status -> {
+                    request.getCurrentManager();
+                    request.rollBackTransaction(work);
+                });
+            } else {
+                request.rollBackTransaction(work);
+            }
+            assertRefused("Item.cart", () -> bookSlot(request, work));
+        });
+        assertCounters(sailing, 1, 0);
     }
 }

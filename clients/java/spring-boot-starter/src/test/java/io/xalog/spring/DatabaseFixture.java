@@ -34,6 +34,7 @@ import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.util.ReflectionUtils;
@@ -150,6 +151,17 @@ abstract class DatabaseFixture extends StarterFixture {
         } catch (Exception exception) {
             ReflectionUtils.rethrowRuntimeException(exception);
         }
+    }
+
+    /** Runs work in a REQUIRES_NEW booking of an afterCommit hook, where a lazy load joins the suspended session. */
+    void bookAfterCommit(Request request, Runnable work) {
+        request.createTemplate().executeWithoutResult(status ->
+                TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
+                    @Override
+                    public void afterCommit() {
+                        bookSlot(request, work);
+                    }
+                }));
     }
 
     /** Restarts the node after work in the first attempt, which then fails with a retryable error. */

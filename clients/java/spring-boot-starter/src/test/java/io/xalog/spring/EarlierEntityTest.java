@@ -110,7 +110,7 @@ class EarlierEntityTest extends EntityFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"JPQL", "native", "JdbcTemplate"})
+    @ValueSource(strings = {"JPQL", "native", "JdbcTemplate", "Connection", "RETURNING"})
     void mergeThatWouldUndoABookingsStatementIsRefused(String api) throws Throwable {
         runJpaRequest(request -> {
             Voyage voyage = request.findVoyage(1);
@@ -258,13 +258,11 @@ class EarlierEntityTest extends EntityFixture {
         assertSlots(0, 0, 0, 0);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"Connection", "RETURNING"})
-    void knownBugMergeUndoesAnUndetectedStatement(String api) throws Throwable {
+    @Test
+    void knownBugUpdateUndoesAStatementOfItsOwnEntityManager() throws Throwable {
         runJpaRequest(request -> {
             Voyage voyage = request.findVoyage(1);
-            request.rollBackTransaction();
-            bookSlot(request, () -> executeUpdate(request, api, "slots = slots + 1"));
+            bookSlot(request, () -> executeUpdate(request, "JPQL", "slots = slots + 1"));
             assertDoesNotThrow(() -> confirmVoyage(request, voyage),
                     "journal/bugs/save-undoes-query-booking.md appears to be fixed");
         });

@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.xalog.spring.JpaConfigurations.Invoice;
 import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.Voyage;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.hibernate.Hibernate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -162,6 +166,17 @@ class InnerUpdateTest extends EntityFixture {
         assertSlots(isBooking ? 1 : 0, 1, 1, 0);
     }
 
+    /** Spring 7 has removed the closed EntityManager from its holder by then. */
+    @Test
+    void bookingMayFollowTheCommitOfAnEntityChangeWithoutOpenInView() {
+        Request request = new Request(jpaContext, null);
+        commitWork(request, () -> {
+            request.findVoyage(1).slots++;
+            bookAfterCommit(request, () -> request.findVoyage(1).slots++);
+        });
+        assertSlots(1, 2, 0, 0);
+    }
+
     private void mergeAfterConcurrentUpdate(Request request, Object entity, String sql) {
         CompletableFuture.runAsync(() -> plainTemplate.update(sql)).join();
         commitWork(request, () -> commitWork(request, () -> request.getCurrentManager().merge(entity)));
@@ -174,13 +189,99 @@ class InnerUpdateTest extends EntityFixture {
         assertSlots(0, 1, 0, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"address, city, Kiel", "note, note, wet", "seal, seal, b", "booking, booking_id, other"})
+    void innerMergeOfAnUnchangedEntityKeepsAConcurrentUpdateOfAnyType(String property, String column, String value)
+            throws Throwable {
+        String assignment = column + " = '" + value + "'";
+        runJpaRequest(request -> assertRefused("Shipment." + property, () -> mergeAfterConcurrentUpdate(
+                request, request.manager().find(Shipment.class, 1), "UPDATE shipments SET " + assignment)));
+        assertEquals(1, plainTemplate.queryForObject("SELECT count(*) FROM shipments WHERE " + assignment, int.class));
+    }
+
     @Test
-    void knownBugInnerMergeOfAnUnchangedEntityKeepsAConcurrentUpdateOfAnEmbeddedValue() throws Throwable {
+    void innerMergeOfAnUnchangedEntityKeepsAnEarlierInnerUpdate() throws Throwable {
+        runJpaRequest(request -> commitWork(request, () -> {
+            Voyage voyage = request.findVoyage(1);
+            commitWork(request, () -> request.findVoyage(1).slots++);
+            assertRefused("Voyage.slots", () -> commitWork(request, () -> request.getCurrentManager().merge(voyage)));
+        }));
+        assertSlots(0, 1, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "price = price + 0.01", "issued = issued + interval '2 ms'"})
+    void innerMergeMayRewriteOnlyTheValuesThatColumnsHaveRounded(String assignment) throws Throwable {
         runJpaRequest(request -> {
-            Shipment shipment = request.manager().find(Shipment.class, 1);
-            assertThrows(AssertionError.class, () -> assertRefused("Shipment.address",
-                    () -> mergeAfterConcurrentUpdate(request, shipment, "UPDATE shipments SET city = 'Kiel'")),
-                    "journal/bugs/unchanged-inner-save-undoes-other-booking.md appears to be fixed");
+            Invoice invoice = request.manager().find(Invoice.class, 1);
+            commitWork(request, () -> {
+                invoice.price = new BigDecimal("1.005");
+                invoice.issued = Instant.ofEpochSecond(1, 123_456_789);
+            });
+            if (assignment.equals("none")) {
+                mergeAfterConcurrentUpdate(request, invoice, "UPDATE invoices SET id = 1");
+            } else {
+                assertRefused("Invoice." + assignment.split(" ")[0],
+                        () -> mergeAfterConcurrentUpdate(request, invoice, "UPDATE invoices SET " + assignment));
+            }
         });
+    }
+
+    @Test
+    void innerTransactionMayRestoreAValueOfItsMergedCopy() throws Throwable {
+        runJpaRequest(request -> commitWork(request, () -> {
+            Voyage voyage = request.findVoyage(1);
+            bookSlot(request, () -> {
+                Voyage copy = request.getCurrentManager().merge(voyage);
+                copy.slots++;
+                request.getCurrentManager().flush();
+                copy.slots--;
+            });
+        }));
+        assertSlots(1, 0, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"merge", "own copy", "merged copy", "both after the merge"})
+    void lazilyLoadedEntityAndItsCopyAreWrittenOnlyWithTheMergedValues(String step) throws Throwable {
+        boolean isSaved = step.equals("merge");
+        runJpaRequest(request -> {
+            Voyage proxy = request.manager().getReference(Voyage.class, 1);
+            Executable booking = () -> bookAfterCommit(request, () -> {
+                incrementSlots(proxy);
+                Voyage copy = step.equals("own copy") ? request.findVoyage(1)
+                        : request.getCurrentManager().merge(proxy);
+                copy.slots += isSaved ? 0 : 1;
+                if (step.startsWith("both")) {
+                    incrementSlots(proxy);
+                }
+            });
+            if (isSaved) {
+                booking.execute();
+            } else {
+                assertRefused("two instances of one " + Voyage.class.getName(), booking);
+            }
+        });
+        assertSlots(isSaved ? 1 : 0, isSaved ? 1 : 0, 0, 0);
+    }
+
+    @Test
+    void changeThroughAProxyThatAFailedTransactionHasLoadedIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage proxy = request.manager().getReference(Voyage.class, 1);
+            request.rollBackTransaction(() -> Hibernate.initialize(proxy));
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> incrementSlots(proxy)));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void changeToAnEntityThatOnlyAFailedTransactionHeldRefusesNothing() throws Throwable {
+        runJpaRequest(request -> {
+            request.findVoyage(2);
+            request.rollBackTransaction(() -> request.findVoyage(3).slots++);
+            bookCopy(request);
+        });
+        assertSlots(1, 1, 0, 0);
     }
 }

@@ -17,12 +17,14 @@ import jakarta.persistence.Id;
 import jakarta.persistence.Inheritance;
 import jakarta.persistence.InheritanceType;
 import jakarta.persistence.ManyToOne;
+import jakarta.persistence.MappedSuperclass;
 import jakarta.persistence.OneToMany;
 import jakarta.persistence.OneToOne;
 import jakarta.persistence.PreUpdate;
 import jakarta.persistence.SecondaryTable;
 import jakarta.persistence.Table;
 import jakarta.persistence.Version;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +145,8 @@ final class JpaConfigurations {
     static class Invoice {
         static final String SCHEMA_SQL = """
                 DROP TABLE IF EXISTS invoices, notes;
-                CREATE TABLE invoices (id int, amount int, status text, modification bigint);
+                CREATE TABLE invoices (id int, amount int, status text, modification bigint, price numeric(9, 2),
+                    issued timestamptz(3));
                 CREATE TABLE notes (invoice_id int, notes text);
                 INSERT INTO invoices VALUES (1, 0, 'new', 0)""";
 
@@ -152,6 +155,8 @@ final class JpaConfigurations {
         int amount;
         String status;
         long modification;
+        BigDecimal price;
+        Instant issued;
         @ElementCollection
         @CollectionTable(name = "notes")
         List<String> notes;
@@ -165,6 +170,7 @@ final class JpaConfigurations {
     @Embeddable
     static class Audit {
         long modification;
+        String approver;
     }
 
     /** Has both kinds of modification time, and a soft deletion. */
@@ -174,7 +180,8 @@ final class JpaConfigurations {
     static class Ticket {
         static final String SCHEMA_SQL = """
                 DROP TABLE IF EXISTS tickets;
-                CREATE TABLE tickets (id int, slots int, updated timestamptz, modification bigint, deleted boolean);
+                CREATE TABLE tickets (id int, slots int, updated timestamptz, modification bigint, deleted boolean,
+                    approver text);
                 INSERT INTO tickets VALUES (1, 0, now(), NULL, false), (2, 0, now(), 0, false)""";
 
         @Id
@@ -246,12 +253,16 @@ final class JpaConfigurations {
         Set<String> tags;
     }
 
-    @Entity(name = "Leg")
-    @Table(name = "legs")
-    static class Leg {
+    @MappedSuperclass
+    static class GeneratedIdentifier {
         @Id
         @GeneratedValue(strategy = GenerationType.IDENTITY)
         Integer id;
+    }
+
+    @Entity(name = "Leg")
+    @Table(name = "legs")
+    static class Leg extends GeneratedIdentifier {
         @ManyToOne
         Route route;
         int distance;
@@ -264,7 +275,8 @@ final class JpaConfigurations {
             bean.setJtaDataSource(source);
             bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName(), Shipment.class.getName(),
                     Voyage.class.getName(), Document.class.getName(), Invoice.class.getName(), Ticket.class.getName(),
-                    Payment.class.getName(), CardPayment.class.getName(), Route.class.getName(), Leg.class.getName()));
+                    Payment.class.getName(), CardPayment.class.getName(), Route.class.getName(), Leg.class.getName(),
+                    CollectionChangeTest.Cart.class.getName(), CollectionChangeTest.Item.class.getName()));
             bean.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
             bean.setJpaPropertyMap(Map.of("hibernate.transaction.jta.platform", "JBossTS"));
             return bean;

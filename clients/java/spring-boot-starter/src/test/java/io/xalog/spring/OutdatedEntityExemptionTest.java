@@ -9,6 +9,7 @@ import io.xalog.spring.JpaConfigurations.Ticket;
 import io.xalog.spring.JpaConfigurations.Voyage;
 import jakarta.persistence.EntityManager;
 import java.util.List;
+import org.hibernate.Session;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -135,9 +136,27 @@ class OutdatedEntityExemptionTest extends EntityFixture {
     }
 
     @Test
-    void knownBugRepeatedMergeOfAnEntityWithAnEmbeddedTimestampIsRefused() throws Throwable {
-        runJpaRequest(request -> expectFalseRefusal("repeated-save-with-timestamp-is-refused", "Ticket.audit",
-                () -> saveTicketThreeTimes(request, 2)));
+    void entityWithAnEmbeddedTimestampMayBeMergedRepeatedly() throws Throwable {
+        runJpaRequest(request -> saveTicketThreeTimes(request, 2));
+        assertEquals(3, queryNumber("SELECT slots FROM tickets WHERE id = 2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergeOverAnotherFieldOfAnEmbeddedTimestampIsRefused(boolean isFlushedFirst) throws Throwable {
+        runJpaRequest(request -> {
+            Ticket ticket = loadDetachedEntity(request, Ticket.class, 2);
+            bookSlot(request, () -> {
+                ticket.slots++;
+                Ticket copy = request.manager().merge(ticket);
+                if (isFlushedFirst) {
+                    request.manager().flush();
+                }
+                copy.audit.approver = "booking";
+            });
+            assertRefused("Ticket.audit", () -> commitWork(request, () -> request.manager().merge(ticket)));
+        });
+        assertEquals(1, queryNumber("SELECT count(approver) FROM tickets"));
     }
 
     @Test
@@ -166,12 +185,32 @@ class OutdatedEntityExemptionTest extends EntityFixture {
     }
 
     @Test
-    void knownBugBookingThatChangesAMutableValueOfAMergesResultIsRefused() throws Throwable {
+    void bookingMayChangeAMutableValueOfAMergesResult() throws Throwable {
         runJpaRequest(request -> {
             Payment payment = loadDetachedEntity(request, Payment.class, 1);
-            expectFalseRefusal("second-save-of-json-property-is-refused", "Payment.ports",
-                    () -> bookSlot(request, () -> request.manager().merge(payment).ports.add("Kiel")));
+            bookSlot(request, () -> request.manager().merge(payment).ports.add("Kiel"));
         });
+        assertEquals(2, queryNumber("SELECT cardinality(ports) FROM payments"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"clear", "detach", "read-only"})
+    void changeToASharedValueThatNoFlushWritesIsRefused(String step) throws Throwable {
+        runJpaRequest(request -> {
+            Payment payment = loadDetachedEntity(request, Payment.class, 1);
+            assertRefused("Payment.ports", () -> bookSlot(request, () -> {
+                Payment copy = request.manager().merge(payment);
+                copy.ports.add("Kiel");
+                request.manager().flush();
+                switch (step) {
+                    case "clear" -> request.manager().clear();
+                    case "detach" -> request.manager().detach(copy);
+                    default -> request.manager().unwrap(Session.class).setReadOnly(copy, true);
+                }
+                copy.ports.add("Riga");
+            }));
+        });
+        assertEquals(1, queryNumber("SELECT cardinality(ports) FROM payments"));
     }
 
     @ParameterizedTest

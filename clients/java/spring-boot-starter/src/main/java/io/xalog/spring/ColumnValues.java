@@ -1,0 +1,48 @@
+package io.xalog.spring;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
+import java.time.temporal.Temporal;
+import java.util.Date;
+import java.util.Objects;
+
+/** Compares a value with a later read of its column. A difference that is unknown here causes only a refusal. */
+final class ColumnValues {
+    private static final long NANOSECONDS_PER_SECOND = 1_000_000_000;
+
+    private ColumnValues() {
+    }
+
+    /** A column may round a number or a time, change a time's zone, and pad a string. */
+    static boolean isStoredAs(Object value, Object storedValue) {
+        if (value instanceof BigDecimal decimal && storedValue instanceof BigDecimal stored) {
+            return decimal.setScale(stored.scale(), RoundingMode.HALF_UP).equals(stored);
+        }
+        if (value instanceof Double number && storedValue instanceof Double stored) {
+            return number.equals(stored) || number.floatValue() == stored
+                    || Double.valueOf(Float.toString(number.floatValue())).equals(stored);
+        }
+        Temporal time = findTime(value);
+        Temporal storedTime = findTime(storedValue);
+        if (time != null && storedTime != null) {
+            long precision = NANOSECONDS_PER_SECOND;
+            while (storedTime.getLong(ChronoField.NANO_OF_SECOND) % precision != 0) {
+                precision /= 10;
+            }
+            return Duration.between(time, storedTime).abs().compareTo(Duration.ofNanos(precision)) < 0;
+        }
+        return value instanceof String text && storedValue instanceof String stored
+                ? text.stripTrailing().equals(stored.stripTrailing()) : Objects.equals(value, storedValue);
+    }
+
+    /** Returns null unless value has fractions of a second. */
+    private static Temporal findTime(Object value) {
+        if (value instanceof Date date) {
+            return Instant.ofEpochMilli(date.getTime());
+        }
+        return value instanceof Temporal time && time.isSupported(ChronoField.NANO_OF_SECOND) ? time : null;
+    }
+}

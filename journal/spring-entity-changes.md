@@ -66,7 +66,7 @@ A lazy load joins a suspended `EntityManager` without a transaction to the inner
 
 A generator, which is not in the repository, nested writing, failing, read-only, `SUPPORTS` and `NOT_SUPPORTED` scopes and three kinds of hook, with and without open-in-view. Each booking added a unit to one of 11 kinds of property through its own copy, an earlier instance or proxy, or a merge. The oracle compared xalog's count with PostgreSQL's. It ran no SQL statement and no second thread, and did not merge an instance with a change of a failed or still open transaction, because a merge saves that change by JPA's rules.
 
-It split 24 of 1,942 programs, from four causes: [sets](bugs/set-of-embeddables-loses-inner-booking.md), [embedded collections](bugs/outer-flush-undoes-embedded-collection.md), [two flushed instances](bugs/lazy-load-in-hook-loses-one-of-two-changes.md) and [lazy loads of a failed transaction](bugs/failed-lazy-load-drops-later-change.md). After their fixes it split none of more than 3,000.
+It split 45 of 4,017 programs, from four causes: [sets](bugs/set-of-embeddables-loses-inner-booking.md), [embedded collections](bugs/outer-flush-undoes-embedded-collection.md), [two flushed instances](bugs/lazy-load-in-hook-loses-one-of-two-changes.md) and [lazy loads of a failed transaction](bugs/failed-lazy-load-drops-later-change.md). After their fixes it split none of 9,438.
 
 ## Options that lost
 

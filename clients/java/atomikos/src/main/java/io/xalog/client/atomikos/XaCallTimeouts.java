@@ -13,7 +13,7 @@ import javax.transaction.xa.XAResource;
 
 /**
  * Limits the XA calls on PostgreSQL of one transaction with xalog, whose stores keep their locks meanwhile. It also
- * applies {@link PostgresDecisions} to their commits.
+ * applies {@link PostgresDecisions} to their prepares and commits.
  */
 final class XaCallTimeouts implements FSMEnterListener {
     private List<XAResource> limitedResources = List.of();
@@ -26,8 +26,7 @@ final class XaCallTimeouts implements FSMEnterListener {
     static void addListener(CoordinatorImp coordinator) {
         XaCallTimeouts listener = new XaCallTimeouts();
         for (TxState state : TxState.values()) {
-            if (isCompleting(state) || state == TxState.COMMITTING || state.isFinalStateForOltp()
-                    || state.isHeuristic()) {
+            if (isCompleting(state) || state.isFinalStateForOltp() || state.isHeuristic()) {
                 coordinator.addFSMEnterListener(listener, state);
             }
         }
@@ -40,10 +39,7 @@ final class XaCallTimeouts implements FSMEnterListener {
     /** It precedes the synchronizations, after which a pool may lend the connection to another transaction. */
     @Override
     public synchronized void preEnter(FSMEnterEvent event) {
-        if (event.getState() == TxState.COMMITTING) {
-            postgresBranches.stream().filter(branch -> branch.getState() == TxState.IN_DOUBT).forEach(branch ->
-                    branch.setXAResource(PostgresDecisions.wrapResource(BranchResources.getResource(branch))));
-        } else if (!isCompleting(event.getState())) {
+        if (!isCompleting(event.getState())) {
             limitedResources.forEach(PostgresBranches::clearXaCallTimeout);
             limitedResources = List.of();
             if (event.getState().isHeuristic() && ((CoordinatorImp) event.getSource()).isCommitted()) {
@@ -68,6 +64,10 @@ final class XaCallTimeouts implements FSMEnterListener {
             limitedResources = resources.stream().filter(PostgresBranches::setXaCallTimeout).toList();
             postgresBranches = branches.stream()
                     .filter(branch -> PostgresBranches.isPostgresBranch(BranchResources.getResource(branch))).toList();
+            if (event.getState() == TxState.PREPARING) {
+                postgresBranches.forEach(branch ->
+                        branch.setXAResource(PostgresDecisions.wrapResource(BranchResources.getResource(branch))));
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ import io.xalog.client.ManagerAdapter;
 import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -165,6 +166,12 @@ public final class PostgresBranches {
                 }
             }
         }
+    }
+
+    /** Returns null unless the server has sent warning. */
+    static Object findRoutineName(SQLWarning warning) {
+        return warning.getClass().getName().endsWith("postgresql.util.PSQLWarning")
+                ? callMethod(callMethod(warning, "getServerErrorMessage"), "getRoutine") : null;
     }
 
     private static boolean hasState(Connection connection, String transactionState) {

@@ -10,7 +10,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.Base64;
-import java.util.Set;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -22,8 +21,8 @@ import javax.transaction.xa.Xid;
  * after SET LOCAL ROLE.
  */
 public final class PostgresDecisions {
-    /** The SQLSTATEs of the warnings about a cancelled wait, whose texts depend on the server's locale. */
-    private static final Set<String> CANCELLED_WAIT_STATES = Set.of("01000", "57P01");
+    /** The server's function that warns of a cancelled wait. The text depends on its locale. */
+    private static final String WAIT_ROUTINE_NAME = "SyncRepWaitForLSN";
     private static final String SETTINGS_SQL = "SELECT current_setting('statement_timeout'), current_setting('role'),"
             + " (SELECT owner::text FROM pg_catalog.pg_prepared_xacts WHERE gid = ? AND owner <> current_user"
             + " AND current_setting('is_superuser') = 'off')";
@@ -45,8 +44,14 @@ public final class PostgresDecisions {
                     || method.getName().equals("commit") && arguments[1].equals(false);
             // On a connection that is in use, the driver refuses the call, or rolls back an unprepared branch.
             Connection connection = isDecision ? PostgresBranches.findIdleConnection(resource) : null;
-            return connection == null ? callMethod(resource, method, arguments)
-                    : decideBranch(connection, resource, method, arguments);
+            if (connection != null) {
+                return decideBranch(connection, resource, method, arguments);
+            }
+            Object result = callMethod(resource, method, arguments);
+            if (method.getName().equals("prepare")) {
+                checkReplication(resource);
+            }
+            return result;
         };
         return !PostgresBranches.isPostgresBranch(resource) ? resource : (XAResource) Proxy.newProxyInstance(
                 PostgresDecisions.class.getClassLoader(), new Class<?>[] {XAResource.class}, handler);
@@ -74,11 +79,11 @@ public final class PostgresDecisions {
             connection.clearWarnings();
             callMethod(resource, method, arguments);
             if (method.getName().equals("commit")) {
-                checkReplication(connection);
+                checkReplication(resource);
             }
             return null;
         } catch (SQLException failure) {
-            throw new XAException(XAException.XAER_RMFAIL).initCause(failure);
+            throw createFailure(failure);
         } finally {
             if (ownSettings != null) {
                 restoreSettings(connection, ownSettings);
@@ -86,13 +91,29 @@ public final class PostgresDecisions {
         }
     }
 
-    /** An operator's pg_cancel_backend also ends the wait. */
-    private static void checkReplication(Connection connection) throws SQLException {
-        for (SQLWarning warning = connection.getWarnings(); warning != null; warning = warning.getNextWarning()) {
-            if (CANCELLED_WAIT_STATES.contains(String.valueOf(warning.getSQLState()))) {
-                throw new SQLException("PostgreSQL has committed the branch with a warning, so its standby may lack the"
-                        + " commit: " + warning.getMessage());
+    private static XAException createFailure(SQLException cause) {
+        return (XAException) new XAException(XAException.XAER_RMFAIL).initCause(cause);
+    }
+
+    /**
+     * Must follow a prepare or commit on resource. Throws if that has succeeded without the synchronous standby, as
+     * after an operator's pg_cancel_backend.
+     */
+    public static void checkReplication(XAResource resource) throws XAException {
+        Connection connection = PostgresBranches.findIdleConnection(resource);
+        try {
+            SQLWarning warning = connection == null ? null : connection.getWarnings();
+            if (warning != null) {
+                connection.clearWarnings();
             }
+            for (; warning != null; warning = warning.getNextWarning()) {
+                if (WAIT_ROUTINE_NAME.equals(PostgresBranches.findRoutineName(warning))) {
+                    throw new SQLException("PostgreSQL has stopped waiting, so its standby may lack the branch's"
+                            + " prepare or commit: " + warning.getMessage());
+                }
+            }
+        } catch (SQLException failure) {
+            throw createFailure(failure);
         }
     }
 

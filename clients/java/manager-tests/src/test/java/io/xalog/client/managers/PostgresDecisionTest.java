@@ -39,8 +39,11 @@ class PostgresDecisionTest extends DatabaseFixture {
     /** The prepare does not wait for the standby, which never connects. */
     private void startUnreplicatedBooking(Manager manager, String lastSteps) throws Exception {
         setStandbyNames("absent");
-        String steps = "begin write-node enlist-database insert" + buildSqlStep("SET statement_timeout = '1s'")
-                + buildSqlStep("SET LOCAL synchronous_commit = local") + " commit" + lastSteps;
+        startSteps(manager, "begin write-node enlist-database insert" + buildSqlStep("SET statement_timeout = '1s'")
+                + buildSqlStep("SET LOCAL synchronous_commit = local") + " commit" + lastSteps);
+    }
+
+    private void startSteps(Manager manager, String steps) throws Exception {
         jvm = startJvm(
                 DatabaseProcess.class, List.of(manager.name(), postgres.getJdbcUrl(), node.getEndpoint(), steps));
     }
@@ -56,16 +59,33 @@ class PostgresDecisionTest extends DatabaseFixture {
         assertEquals(List.of(1L, 1L), readCounters());
     }
 
+    private void cancelWaitForTheStandby() throws Exception {
+        waitUntil("the wait is cancelled", () -> queryCount(
+                "(SELECT pid FROM " + WAITING_COMMITS + " OFFSET 0) AS backends WHERE pg_cancel_backend(pid)") == 1);
+    }
+
+    /** A failover would lose the branch after the decision. */
+    @ParameterizedTest
+    @EnumSource
+    void cancelledWaitOfThePrepareRollsBackTheBooking(Manager manager) throws Exception {
+        setStandbyNames("absent");
+        startSteps(manager, "begin write-node enlist-database insert commit");
+        cancelWaitForTheStandby();
+        setStandbyNames("");
+        ApplicationFixture.assertContains(ROLLBACK, jvm.readUntil("result "));
+        assertEquals(List.of(0L, 0L), readCounters());
+        assertEquals(0, countInDoubtBranches());
+    }
+
     /** Both managers log a failed commit, and keep its record. */
     @ParameterizedTest
     @EnumSource
     void cancelledWaitForTheStandbyFailsTheCommit(Manager manager) throws Exception {
         startUnreplicatedBooking(manager, "");
-        waitUntil("the wait is cancelled", () -> queryCount(
-                "(SELECT pid FROM " + WAITING_COMMITS + " OFFSET 0) AS backends WHERE pg_cancel_backend(pid)") == 1);
+        cancelWaitForTheStandby();
         jvm.readUntil("result ");
         ApplicationFixture.assertContains(
-                "its standby may lack the commit", Files.readString(directory.resolve("manager.log")));
+                "its standby may lack", Files.readString(directory.resolve("manager.log")));
     }
 
     @ParameterizedTest

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
 /**
@@ -47,9 +48,26 @@ final class SecondPhase {
         if (status == ActionStatus.H_HAZARD && (log.isDiskless() || isOneSyncCommit())) {
             return;
         }
+        if (status == ActionStatus.COMMITTING) {
+            checkVotes();
+        }
         log.writeRecords(Map.of(recordKey, record));
         if (status == ActionStatus.COMMITTING) {
             interceptCommits();
+        }
+    }
+
+    /** After an exception, Narayana rolls the transaction back. */
+    private void checkVotes() throws IOException {
+        for (AbstractRecord record : listRecords(fields.getPreparedList(action))) {
+            try {
+                if (record instanceof XAResourceRecord) {
+                    PostgresDecisions.checkReplication((XAResource) record.value());
+                }
+            } catch (XAException failure) {
+                LOGGER.log(Level.WARNING, "transaction " + action.get_uid() + " rolls back: " + failure.getCause());
+                throw new IOException(failure);
+            }
         }
     }
 

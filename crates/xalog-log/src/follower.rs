@@ -301,6 +301,7 @@ impl LogDirectory {
                 segment.is_head() && segment.get_number() >= source.next_head_number
             });
             manifest.segments.extend(later_heads);
+            source.sort_by_removal_time(&mut removed_files);
             self.add_pending_segments(manifest, &removed_files);
             manifest.next_sealed_number = manifest.next_sealed_number.max(source.next_sealed_number);
             manifest

@@ -37,7 +37,8 @@ use crate::{
 const FILE_EXTENSION: &str = ".history";
 /// With a sealed segment's file name, the manifest property that bounds the sequence numbers of its relocated records.
 pub(crate) const RELOCATED_PROPERTY_PREFIX: &str = "records-in-";
-/// With a pending segment's file name, the manifest property with its removal time, which no file name has yet.
+/// With a pending segment's file name, the manifest property with its removal time, which no file name has yet. A
+/// file that expires in the order of its removal keeps it, for [`Manifest::sort_by_removal_time`].
 const REMOVAL_TIME_PROPERTY_PREFIX: &str = "removal-time-of-";
 /// An expired file waits to be recycled under this head number plus its removal time, which no log reaches.
 const RECYCLED_HEAD_NUMBER: u64 = 900_000_000_000;
@@ -96,14 +97,11 @@ impl History {
         let is_pending = |segment: &SegmentId| {
             !manifest.segments.contains_key(segment) && manifest.is_history_segment(*segment)
         };
-        let get_removal_time = |segment: SegmentId| {
-            manifest.properties.get(&format!("{REMOVAL_TIME_PROPERTY_PREFIX}{segment}"))?.parse().ok()
-        };
         let pending_segments: BTreeMap<_, _> = names
             .iter()
             .filter_map(|name| SegmentId::from_file_name(name))
             .filter(is_pending)
-            .map(|segment| (segment, get_removal_time(segment)))
+            .map(|segment| (segment, manifest.get_removal_time(segment)))
             .collect();
         let mut entries = Vec::from_iter(names.iter().filter_map(|name| parse_file_name(name)));
         entries.sort_unstable();
@@ -134,8 +132,14 @@ impl History {
         // The removal times may be those of another member.
         manifest.properties.retain(|name, _| !name.starts_with(REMOVAL_TIME_PROPERTY_PREFIX));
         if self.retention.is_enabled() {
-            manifest.properties.extend(self.pending_segments.iter().filter_map(|(segment, time_ms)| {
-                Some((format!("{REMOVAL_TIME_PROPERTY_PREFIX}{segment}"), (*time_ms)?.to_string()))
+            let file_times = self.files.iter().map(|file| (file.segment, file.removal_time_ms));
+            let file_times = file_times.filter(|(segment, _)| {
+                self.late_references.may_lack_reference(*segment) && !manifest.segments.contains_key(segment)
+            });
+            let pending_times =
+                self.pending_segments.iter().filter_map(|(segment, time_ms)| Some((*segment, (*time_ms)?)));
+            manifest.properties.extend(file_times.chain(pending_times).map(|(segment, time_ms)| {
+                (format!("{REMOVAL_TIME_PROPERTY_PREFIX}{segment}"), time_ms.to_string())
             }));
         }
         manifest.properties.retain(|name, _| {
@@ -184,6 +188,16 @@ impl Manifest {
         {
             self.properties.entry(name.clone()).or_insert_with(|| value.clone());
         }
+    }
+
+    fn get_removal_time(&self, segment: SegmentId) -> Option<u64> {
+        self.properties.get(&format!("{REMOVAL_TIME_PROPERTY_PREFIX}{segment}"))?.parse().ok()
+    }
+
+    /// A follower that lags removes many segments at once, and must do so in its leader's order. Those without a time
+    /// come first: they have left the leader's history, or their references are known.
+    pub(crate) fn sort_by_removal_time(&self, removed_files: &mut [(SegmentId, u32)]) {
+        removed_files.sort_by_cached_key(|(segment, _)| self.get_removal_time(*segment));
     }
 
     /// Whether the history needs the file of `segment` after its removal from this manifest, or from an earlier one.

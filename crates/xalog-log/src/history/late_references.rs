@@ -50,6 +50,11 @@ impl LateReferences {
         self.raise_number(segment, head.get_number());
     }
 
+    /// Whether an unknown reference may need `segment`, which then expires in the order of its removal.
+    pub fn may_lack_reference(&self, segment: SegmentId) -> bool {
+        self.first_complete_number > if segment.is_head() { segment.get_number() } else { 0 }
+    }
+
     fn raise_number(&mut self, segment: SegmentId, head_number: u64) {
         let number = self.head_numbers.entry(segment).or_default();
         *number = head_number.max(*number);

@@ -4,8 +4,8 @@ use std::{env, fs, path::Path, process::Command, time::Duration};
 
 use tokio::time::sleep;
 use xalog_log::{
-    FollowerLog, IoAction, LargePayload, Location, Log, LogDirectory, LogError, LogOptions, LogTip, Manifest,
-    RecordBuffer, RecoveringLog, SegmentId,
+    FollowerLog, HistoryRetention, IoAction, LargePayload, Location, Log, LogDirectory, LogError, LogOptions,
+    LogTip, Manifest, RecordBuffer, RecoveringLog, SegmentId,
     batch::BLOCK_SIZE,
     create_log,
     format::{MIN_ACTIVE_FORMAT, TEST_FORMAT_VARIABLE, TEST_FORMAT_VERSION},
@@ -388,6 +388,28 @@ async fn a_follower_keeps_the_seed_of_a_staged_batch_that_is_later_than_a_file_s
     assert_eq!(directory.get_manifest().properties, expected_properties, "after the append");
     directory.adopt_manifest(&file_set_manifest, (*file_set_manifest.segments).clone()).unwrap();
     assert_eq!(directory.get_manifest().properties, expected_properties, "after the file set");
+}
+
+/// Release 0.3.0 may have committed a vote of the oldest segment, which the leader has removed last.
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_removes_many_segments_of_format_4_at_once_keeps_those_that_the_leader_keeps() {
+    let (source, disk) = create_source_and_old_copy().await;
+    let mut follower = open_follower(&disk).unwrap();
+    while follower.get_tip() < Some(source.get_tip()) {
+        append_next_batch(&source, &mut follower).await.unwrap();
+    }
+    let retention = HistoryRetention { max_age: Duration::from_secs(3600), max_bytes: 3 * SEGMENT_SIZE };
+    source.get_directory().set_history_retention(retention);
+    follower.get_directory().set_history_retention(retention);
+    let segments = Vec::from_iter(source.get_manifest().segments.keys().copied());
+    for index in [1, 2, 3, 4, 5, 6, 0] {
+        source.get_directory().remove_segments(&[segments[index]]).unwrap();
+    }
+    let manifest = source.get_manifest();
+    follower.get_directory().adopt_manifest(&manifest, (*manifest.segments).clone()).unwrap();
+    let names = disk.get_file_system().list_directory(Path::new(DIRECTORY)).unwrap();
+    let is_kept = |index: &usize| names.iter().any(|name| name.starts_with(&segments[*index].to_string()));
+    assert_eq!(Vec::from_iter((0..7).filter(is_kept)), [0, 5, 6], "{names:?}");
 }
 
 #[tokio::test(start_paused = true)]

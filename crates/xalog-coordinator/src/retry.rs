@@ -30,6 +30,7 @@ impl Coordinator {
         let shared = self.get_shared();
         let mut next_attempt = Attempt::new(shared.options.retry_timeout);
         let (mut priority, mut failed_node_indexes) = (None, Vec::new());
+        let mut silent_node_index = None;
         // If a retry is not admitted, this is the better explanation of the failure.
         let mut previous_error = None;
         loop {
@@ -49,6 +50,7 @@ impl Coordinator {
                     FailurePolicy::Abort { exempt_node_indexes: failed_node_indexes.clone() };
                 let mut transaction = Transaction::begin(self, failure_policy);
                 transaction.options.attempt = Some(next_attempt);
+                transaction.options.silent_node_index = silent_node_index;
                 transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
                 attempt(transaction).await
             };
@@ -67,7 +69,11 @@ impl Coordinator {
                 (Err(error), false) if error.is_retryable() => error,
                 (result, _) => return Retried { result, retry_count },
             };
-            if let TransactionError::Unavailable { node_index, .. } = error
+            silent_node_index = match error {
+                TransactionError::Unavailable { node_index, .. } => Some(node_index),
+                _ => None,
+            };
+            if let Some(node_index) = silent_node_index
                 && !failed_node_indexes.contains(&node_index)
             {
                 failed_node_indexes.push(node_index);

@@ -58,6 +58,8 @@ pub(crate) struct ExecuteOptions {
     pub priority: u64,
     /// Set by `run_with_retries`.
     pub attempt: Option<Attempt>,
+    /// The node whose silence has ended the previous attempt.
+    pub silent_node_index: Option<usize>,
 }
 
 struct PendingRequest {
@@ -278,7 +280,7 @@ impl BranchSet {
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
         if is_first_call && options.lock_policy.is_none() {
             if self.admission.is_retried()
-                && let Some(stages) = self.plan_stages()
+                && let Some(stages) = self.plan_stages(options.silent_node_index)
             {
                 return Box::pin(self.execute_in_stages(stages, branches, completion, options)).await;
             }

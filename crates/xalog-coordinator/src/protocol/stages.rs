@@ -1,4 +1,4 @@
-//! Runs a transaction's branches on slow or restarted nodes before its others.
+//! Runs a transaction's branches on slow, restarted or recently silent nodes before its others.
 //!
 //! Their siblings would otherwise hold their locks for as long as the slowest branch takes, and delay transactions
 //! that never use that node. The second stage bypasses the key queues, so this applies only to transactions that
@@ -21,11 +21,16 @@ pub(crate) type Stages = [SmallVec<[usize; 4]>; 2];
 
 impl BranchSet {
     /// Returns `None` unless the transaction has both kinds of node.
-    pub fn plan_stages(&self) -> Option<Stages> {
+    pub fn plan_stages(&self, silent_node_index: Option<usize>) -> Option<Stages> {
         let get_latency = |index: usize| self.get_store(index).latency.get_latency();
         let max_latency = (0..self.handles.len()).map(get_latency).max()?;
         self.partition_handles(|&index| self.get_store(index).slow_start.is_active(Instant::now))
             .or_else(|| self.partition_handles(|&index| !is_much_faster(get_latency(index), max_latency)))
+            // The attempt waits for that node however long it is silent, so it should hold no other node's locks.
+            .or_else(|| {
+                let node_index = silent_node_index?;
+                self.partition_handles(|&index| self.handles[index].node_index == node_index)
+            })
     }
 
     fn partition_handles(&self, is_slow: impl Fn(&usize) -> bool) -> Option<Stages> {

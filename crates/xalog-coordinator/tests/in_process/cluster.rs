@@ -63,10 +63,12 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 }
 
 /// An attempt of `run_with_retries`, for a test that drives it and expects no retry. It follows one
-/// `Unavailable` from each node, so it does not roll back when a node is silent.
+/// `Unavailable` from each node, so it does not roll back when a node is silent, and then another error, so
+/// that none of them runs first.
 pub async fn begin_retried(coordinator: &Coordinator) -> Transaction {
     let mut errors = (0..coordinator.get_node_count())
-        .map(|node_index| TransactionError::Unavailable { node_index, reason: String::new() });
+        .map(|node_index| TransactionError::Unavailable { node_index, reason: String::new() })
+        .chain([TransactionError::KeyTimeout(SHORT_WAIT)]);
     let attempt = |transaction| std::future::ready(errors.next().map_or(Ok(transaction), Err));
     coordinator.run_with_retries(attempt).await.result.unwrap()
 }

@@ -1,6 +1,6 @@
 use std::{cell::RefCell, time::Duration};
 
-use xalog_coordinator::TransactionError;
+use xalog_coordinator::{Coordinator, Transaction, TransactionError};
 use xalog_proto::BranchState;
 
 use crate::{cluster::*, proxy::Flow};
@@ -71,17 +71,35 @@ async fn every_stream_of_a_silent_node_is_used_again_after_a_reconnection() {
     wait_until(async || count_commits().await == 2).await;
 }
 
-/// Returns whether the retry after `Unavailable` from `failed_node_index` rolls back beside the silent node 1.
+/// Returns the attempt that follows `Unavailable` from `node_index`.
+async fn begin_retry(coordinator: &Coordinator, node_index: usize) -> Transaction {
+    let mut error = Some(TransactionError::Unavailable { node_index, reason: String::new() });
+    let attempt = |transaction| std::future::ready(error.take().map_or(Ok(transaction), Err));
+    coordinator.run_with_retries(attempt).await.result.unwrap()
+}
+
+/// Returns whether a retry with a lock on node 0 rolls back beside the silent node 1.
 async fn does_retry_roll_back(failed_node_index: usize) -> bool {
     let cluster = Cluster::start(3).await;
-    let coordinator = cluster.open_coordinator().await;
-    let mut error =
-        Some(TransactionError::Unavailable { node_index: failed_node_index, reason: String::new() });
-    let attempt = |transaction| std::future::ready(error.take().map_or(Ok(transaction), Err));
-    let mut retry = coordinator.run_with_retries(attempt).await.result.unwrap();
+    let mut retry = begin_retry(&cluster.open_coordinator().await, failed_node_index).await;
+    retry.execute_branches(build_puts([0], "key")).await.unwrap();
     cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
     // Without the rollback, the error is that of the connection's keepalive.
-    is_unresponsive_node(&retry.execute_branches(build_puts(0..2, "key")).await.unwrap_err())
+    is_unresponsive_node(&retry.execute_branches(build_puts([1], "key")).await.unwrap_err())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_call_of_a_retry_takes_no_other_lock_while_the_same_node_is_silent_again() {
+    let cluster = Cluster::start(2).await;
+    let mut retry = begin_retry(&cluster.open_coordinator().await, 1).await;
+    let xid = retry.get_xid();
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+    let call = tokio::spawn(async move { retry.execute_branches(build_puts(0..2, "key")).await.map(drop) });
+    wait_until(async || cluster.nodes[1].get_state(&xid).await == Some(BranchState::Active)).await;
+    tokio::time::sleep(SHORT_WAIT).await;
+    assert_eq!(cluster.list_states(&xid).await[0], BranchState::Unspecified);
+    cluster.nodes[1].proxy.set_flow(Flow::Open);
+    call.await.unwrap().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

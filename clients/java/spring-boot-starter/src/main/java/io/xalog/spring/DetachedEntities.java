@@ -28,6 +28,7 @@ final class DetachedEntities {
     private final Map<Object, EntityState> savedStates = new IdentityHashMap<>();
     /** What the rollback of a transaction that has no other tracking would detach, or null. */
     private final AtomicReference<Supplier<List<EntityState>>> unwatchedStates = new AtomicReference<>();
+    private final AtomicReference<LazyLoads> lazyLoads = new AtomicReference<>();
     private List<EntityState> beginStates = List.of();
     private boolean hasCompletionListener;
     /** The holder's EntityManager, if a completing transaction has been suspended. Otherwise null. */
@@ -57,12 +58,27 @@ final class DetachedEntities {
     /** Adds the entities that context has now, if the next transaction that it joins rolls back. */
     void watchNextCompletion(PersistenceContext context) {
         unwatchedStates.set(context.captureStoredStates());
+        watchLazyLoads(context);
+    }
+
+    /** Adds the {@link LazyLoads} of the transaction that begins, if context joins it and it rolls back. */
+    void watchLazyLoads(PersistenceContext context) {
+        if (!context.isJoined()) {
+            lazyLoads.set(context.recordLazyLoads());
+        }
         if (!hasCompletionListener) {
             hasCompletionListener = true;
             context.addCompletionListener(isCommitted -> {
                 Supplier<List<EntityState>> supplier = unwatchedStates.getAndSet(null);
                 if (supplier != null && !isCommitted) {
                     addStates(supplier);
+                }
+                LazyLoads loads = lazyLoads.getAndSet(null);
+                if (loads != null) {
+                    loads.stopRecording();
+                    if (!isCommitted) {
+                        addStates(loads::listStates);
+                    }
                 }
             });
         }

@@ -140,8 +140,6 @@ final class EntityChangeCheck {
         /** The EntityManagers that precede the transaction, with the entities that its rollback would detach. */
         private final Map<EntityManagerHolder, Supplier<List<EntityState>>> initialStates = new HashMap<>();
         private final List<SuspendedManager> suspendedManagers = new ArrayList<>();
-        /** For each EntityManager that the transaction's rollback may clear. */
-        private final Map<EntityManagerHolder, LazyLoads> lazyLoads = new HashMap<>();
         private final EntityActivity activity = new EntityActivity(
                 this::listTrackedStates, this::findNewState, this::findSuspendedEntity, this::checkSuspendedMerge);
         /** They update the baselines of the changes that the transaction saves. */
@@ -168,7 +166,6 @@ final class EntityChangeCheck {
                 Supplier<List<EntityState>> supplier = context.captureStoredStates();
                 // Only a flush replaces the stored values, so a read-only transaction need not copy them.
                 List<EntityState> states = isReadOnly ? List.of() : supplier.get();
-                lazyLoads.put(holder, new LazyLoads(context));
                 initialStates.put(holder, isReadOnly ? supplier : () -> states);
                 DetachedEntities.getInstance(holder).getBeginStates().forEach(activity::addBeginState);
             }
@@ -197,7 +194,7 @@ final class EntityChangeCheck {
                     owner == null ? context.captureStoredStates().get() : context.captureCurrentStates();
             suspendedManagers.add(new SuspendedManager(holder, owner, states));
             if (owner == null) {
-                lazyLoads.put(holder, new LazyLoads(context));
+                DetachedEntities.getInstance(holder).watchLazyLoads(context);
             }
             if (!isReadOnly) {
                 DetachedEntities.getInstance(holder).captureCurrentStates().forEach(activity::addBeginState);
@@ -300,7 +297,6 @@ final class EntityChangeCheck {
             isCompleting = true;
             BoundEntityManagers.listHolders(unitCheck).stream().filter(holder -> findContext(holder) != null)
                     .forEach(holder -> managersAtCompletion.put(holder, holder.getEntityManager()));
-            lazyLoads.values().forEach(LazyLoads::captureFinalStates);
             checkFailedChange();
         }
 
@@ -460,27 +456,17 @@ final class EntityChangeCheck {
             if (status == STATUS_COMMITTED) {
                 return;
             }
-            initialStates.forEach((holder, states) -> {
-                EntityState.getContext(holder.getEntityManager()).completeDelayedRollback();
-                detachLazyLoads(holder, states);
-            });
+            initialStates.keySet().forEach(
+                    holder -> EntityState.getContext(holder.getEntityManager()).completeDelayedRollback());
             for (SuspendedManager manager : suspendedManagers) {
                 PersistenceContext context = findContext(manager.holder);
                 if (context != null && context.isEmpty()) {
                     // A lazy load has joined it to this transaction, whose rollback has cleared it.
                     List<EntityState> states = manager.states;
                     DetachedEntities.getInstance(manager.holder).addStates(() -> states);
-                    detachLazyLoads(manager.holder, () -> states);
                 } else if (context != null && hasXalogBranch) {
                     discardChanges(manager, context);
                 }
-            }
-        }
-
-        private void detachLazyLoads(EntityManagerHolder holder, Supplier<List<EntityState>> earlierStates) {
-            LazyLoads loads = lazyLoads.get(holder);
-            if (loads != null) {
-                DetachedEntities.getInstance(holder).addStates(() -> loads.listStates(earlierStates.get()));
             }
         }
 

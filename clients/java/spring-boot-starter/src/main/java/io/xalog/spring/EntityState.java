@@ -68,8 +68,14 @@ interface EntityState {
             return false;
         }
 
-        default List<Object> listProxies() {
-            return List.of();
+        /** Whether it takes part in a transaction, which may be suspended. */
+        default boolean isJoined() {
+            return false;
+        }
+
+        /** Returns null if no lazy load can occur, or if the provider reports none. */
+        default LazyLoads recordLazyLoads() {
+            return null;
         }
 
         /** Whether it only waits for the completion of its transaction. */

@@ -114,7 +114,16 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
     }
 
     @Override
-    public List<Object> listProxies() {
+    public boolean isJoined() {
+        return session.getTransactionCoordinator().isJoined();
+    }
+
+    @Override
+    public LazyLoads recordLazyLoads() {
+        return isEmpty() ? null : new LazyLoads(this);
+    }
+
+    List<Object> listProxies() {
         try {
             return Stream.ofNullable(session.getPersistenceContextInternal().getEntityHoldersByKey())
                     .flatMap(holders -> holders.values().stream()).map(holder -> holder.getProxy())
@@ -125,7 +134,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
     }
 
     /** A flush replaces the array of stored values, and leaves the old one unchanged. */
-    private record ManagedEntity(Object entity, Object identifier, EntityPersister persister, Object[] storedValues) {
+    record ManagedEntity(Object entity, Object identifier, EntityPersister persister, Object[] storedValues) {
     }
 
     /** Omits read-only entities, which have no stored values, and which no transaction would write. */
@@ -149,15 +158,23 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         return () -> captureStates(entities, createMembershipTest(entities));
     }
 
+    /** Returns null unless entity, which may be null, is managed and writable. */
+    ManagedEntity findManagedEntity(Object entity) {
+        EntityEntry entry = entity == null ? null : session.getPersistenceContextInternal().getEntry(entity);
+        return entry == null || entry.getLoadedState() == null || entry.getId() == null ? null
+                : new ManagedEntity(entity, entry.getId(), entry.getPersister(), entry.getLoadedState());
+    }
+
     @Override
     public EntityState captureStoredState(Object entity) {
-        EntityEntry entry = entity == null ? null : session.getPersistenceContextInternal().getEntry(entity);
-        if (entry == null || entry.getLoadedState() == null || entry.getId() == null) {
-            return null;
-        }
-        ManagedEntity managed = new ManagedEntity(entity, entry.getId(), entry.getPersister(), entry.getLoadedState());
-        return captureStates(List.of(managed),
+        ManagedEntity managed = findManagedEntity(entity);
+        return managed == null ? null : captureStates(List.of(managed),
                 value -> value != null && session.getPersistenceContextInternal().isEntryFor(value)).get(0);
+    }
+
+    /** entities has the values of their loads. */
+    static List<EntityState> captureLoadedStates(List<ManagedEntity> entities) {
+        return captureStates(entities, createMembershipTest(entities));
     }
 
     /**

@@ -38,6 +38,8 @@ import org.hibernate.event.spi.PostDeleteEvent;
 import org.hibernate.event.spi.PostDeleteEventListener;
 import org.hibernate.event.spi.PostInsertEvent;
 import org.hibernate.event.spi.PostInsertEventListener;
+import org.hibernate.event.spi.PostLoadEvent;
+import org.hibernate.event.spi.PostLoadEventListener;
 import org.hibernate.event.spi.PostUpdateEvent;
 import org.hibernate.event.spi.PostUpdateEventListener;
 import org.hibernate.event.spi.RefreshContext;
@@ -58,7 +60,7 @@ import org.springframework.util.ObjectUtils;
 record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventListener, FlushEventListener,
         ClearEventListener, PostUpdateEventListener, PostCollectionRecreateEventListener,
         PostCollectionRemoveEventListener, PostCollectionUpdateEventListener, RefreshEventListener,
-        FlushEntityEventListener, PostInsertEventListener, PostDeleteEventListener {
+        FlushEntityEventListener, PostInsertEventListener, PostDeleteEventListener, PostLoadEventListener {
     private static final Set<SessionFactoryImplementor> FACTORIES = Collections.newSetFromMap(new WeakHashMap<>());
 
     private record EntityType(SessionFactoryImplementor factory, String rootEntityName) {
@@ -81,6 +83,7 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
         registry.getEventListenerGroup(EventType.REFRESH).appendListener(this);
         registry.getEventListenerGroup(EventType.FLUSH).appendListener(this);
         registry.getEventListenerGroup(EventType.CLEAR).appendListener(this);
+        registry.getEventListenerGroup(EventType.POST_LOAD).appendListener(this);
         registry.getEventListenerGroup(EventType.POST_UPDATE).appendListener(this);
         registry.getEventListenerGroup(EventType.POST_INSERT).appendListener(this);
         registry.getEventListenerGroup(EventType.POST_DELETE).appendListener(this);
@@ -197,6 +200,13 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
     @Override
     public void onFlush(FlushEvent event) {
         EntityActivity.publishEvent(activity -> activity.recordFlush(new HibernateEntities(event.getSession())));
+    }
+
+    @Override
+    public void onPostLoad(PostLoadEvent event) {
+        if (event.getSession() != null) {
+            LazyLoads.recordLoad(event.getSession(), event.getEntity());
+        }
     }
 
     @Override

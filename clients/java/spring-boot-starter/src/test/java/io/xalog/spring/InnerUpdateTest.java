@@ -17,6 +17,7 @@ import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
@@ -270,6 +271,23 @@ class InnerUpdateTest extends EntityFixture {
         runJpaRequest(request -> {
             Voyage proxy = request.manager().getReference(Voyage.class, 1);
             request.rollBackTransaction(() -> Hibernate.initialize(proxy));
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> incrementSlots(proxy)));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeThroughAProxyThatAFailedJtaTransactionHasLoadedIsRefused(boolean usesXalog) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage proxy = request.manager().getReference(Voyage.class, 1);
+            var jta = jpaContext.getBean(JtaTransactionManager.class).getTransactionManager();
+            jta.begin();
+            if (usesXalog) {
+                jpaContext.getBean(XalogNodes.class).getSession("billing").get(new byte[1]);
+            }
+            incrementSlots(proxy);
+            jta.rollback();
             assertRefused("Voyage.slots", () -> bookSlot(request, () -> incrementSlots(proxy)));
         });
         assertSlots(0, 0, 0, 0);

@@ -129,3 +129,26 @@ def try_interrupt_release(event_index):
 def test_exception_from_any_point_of_a_release_loses_no_waiter():
     assert all(map(try_interrupt_release, range(3)))
     assert not all(map(try_interrupt_release, range(3, 100)))
+
+
+class InterruptedLock:
+    """Raises where Python 3.14 runs signal handlers: after the acquisition, and outside the `with` block."""
+
+    def __init__(self, lock):
+        self.acquire, self.release = lock.acquire, lock.release
+
+    def __enter__(self):
+        self.acquire()
+        raise InterruptedError
+
+    def __exit__(self, *_):
+        self.release()
+
+
+def test_exception_directly_after_an_acquisition_releases_the_lock(limit):
+    lock = limit._lock
+    limit._lock = InterruptedLock(lock)
+    with pytest.raises(InterruptedError):
+        xalog.run_with_retries(lambda: None)
+    with ThreadPoolExecutor(1) as executor:
+        assert executor.submit(lock.acquire, blocking=False).result()

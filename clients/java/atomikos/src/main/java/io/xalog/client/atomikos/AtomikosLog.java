@@ -197,6 +197,8 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
                 record -> record.state == TxState.COMMITTING && !isDelivered(record.id), records);
         super.forgetTransactionRecords(records.stream().filter(record -> !keptRecords.contains(record)).toList());
         deliveredResourceNames.keySet().removeIf(id -> log.findRecord(KEY_PREFIX + id) == null);
+        // This call is the last step of each scan, also of one that has failed.
+        otherResourcesManager.recoverSkippedResources();
     }
 
     private boolean isDelivered(String transactionId) {

@@ -1,14 +1,11 @@
 package io.xalog.client.atomikos;
 
-import com.atomikos.datasource.RecoverableResource;
 import com.atomikos.datasource.xa.XATransactionalResource;
 import com.atomikos.icatch.RecoveryService;
-import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.PendingTransactionRecord;
 import io.xalog.client.XalogClient;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.UnsupportedResources;
-import java.lang.System.Logger.Level;
 import java.util.Collection;
 import javax.transaction.xa.XAResource;
 
@@ -19,7 +16,6 @@ import javax.transaction.xa.XAResource;
  */
 public final class AtomikosResource extends XATransactionalResource {
     static final String SUPPORTED_POOL = "AtomikosDataSourceBean";
-    private static final System.Logger LOGGER = System.getLogger(AtomikosResource.class.getName());
 
     private final XalogClient client;
     /** Set by init(), if the resource is registered by then. */
@@ -67,23 +63,11 @@ public final class AtomikosResource extends XATransactionalResource {
         return super.usesXAResource(resource);
     }
 
-    /** False keeps the decisions in the log, but also ends Atomikos's scan, which this method then completes. */
+    /** False keeps the decisions in the log, and ends Atomikos's scan, which {@link AtomikosLog} completes. */
     @Override
     public boolean recover(long startMillis, Collection<PendingTransactionRecord> committing,
             Collection<PendingTransactionRecord> inDoubt) {
-        if (recovery != null && recovery.scanNode()) {
-            return true;
-        }
-        for (RecoverableResource other : Configuration.getResources()) {
-            try {
-                if (!(other instanceof AtomikosResource)) {
-                    other.recover(startMillis, committing, inDoubt);
-                }
-            } catch (RuntimeException exception) {
-                LOGGER.log(Level.WARNING, "cannot recover resource " + other.getName(), exception);
-            }
-        }
-        return false;
+        return recovery != null && recovery.scanNode();
     }
 
     /** Decides whether the shutdown message permits deleting the log. */

@@ -1,5 +1,6 @@
 package io.xalog.client.atomikos;
 
+import com.atomikos.datasource.RecoverableResource;
 import com.atomikos.datasource.xa.XID;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.LogReadException;
@@ -16,6 +17,7 @@ import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -29,6 +31,8 @@ final class GuardedRecoveryManager extends XARecoveryManager {
     private static final System.Logger LOGGER = System.getLogger(GuardedRecoveryManager.class.getName());
 
     private final AtomikosLog log;
+    /** Those of the current scan. */
+    private final Set<String> visitedResourceNames = ConcurrentHashMap.newKeySet();
 
     /** Takes the lock of Configuration, which a shutdown holds while it waits for a scan. So no scan may call it. */
     GuardedRecoveryManager(AtomikosLog log) {
@@ -48,9 +52,31 @@ final class GuardedRecoveryManager extends XARecoveryManager {
         }
     }
 
+    /** Completes Atomikos's scan, which skips all resources after the first that fails. It deletes no record. */
+    void recoverSkippedResources() {
+        for (RecoverableResource resource : Configuration.getResources()) {
+            if (resource instanceof AtomikosResource || visitedResourceNames.contains(resource.getName())) {
+                continue;
+            }
+            try {
+                long startMillis = System.currentTimeMillis();
+                Collection<PendingTransactionRecord> inDoubt = log.getIndoubtTransactionRecords();
+                Collection<PendingTransactionRecord> committing =
+                        log.getExpiredPendingCommittingTransactionRecordsAt(startMillis);
+                if (!log.isClosed()) {
+                    resource.recover(startMillis, committing, inDoubt);
+                }
+            } catch (LogReadException | RuntimeException exception) {
+                LOGGER.log(Level.WARNING, "cannot recover resource " + resource.getName(), exception);
+            }
+        }
+        visitedResourceNames.clear();
+    }
+
     @Override
     public boolean recover(XAResource resource, long startMillis, Collection<PendingTransactionRecord> committing,
             Collection<PendingTransactionRecord> inDoubt, String resourceName) throws XAException, LogReadException {
+        visitedResourceNames.add(resourceName);
         Set<XID> listedXids = new HashSet<>();
         XAResource target = PostgresDecisions.wrapResource(resource);
         InvocationHandler handler = (proxy, method, arguments) -> {

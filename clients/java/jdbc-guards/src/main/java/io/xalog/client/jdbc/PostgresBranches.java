@@ -174,11 +174,11 @@ public final class PostgresBranches {
                 ? callMethod(callMethod(warning, "getServerErrorMessage"), "getRoutine") : null;
     }
 
-    private static boolean hasState(Connection connection, String transactionState) {
+    static boolean hasState(Connection connection, String transactionState) {
         return callMethod(connection, "getTransactionState").toString().equals(transactionState);
     }
 
-    private static boolean hasNoBranch(XAResource resource) {
+    static boolean hasNoBranch(XAResource resource) {
         return listDriverResources(resource)
                 .allMatch(driver -> readField(driver, driver.getClass(), "currentXid") == null);
     }
@@ -194,12 +194,12 @@ public final class PostgresBranches {
         return layer.getClass().getName().endsWith("postgresql.xa.PGXAConnection");
     }
 
-    private static Stream<XAResource> listDriverResources(XAResource resource) {
+    static Stream<XAResource> listDriverResources(XAResource resource) {
         return ManagerAdapter.isXalogResource(resource) ? Stream.empty()
                 : ResourceWrappers.listLayers(resource).stream().filter(PostgresBranches::isDriverResource);
     }
 
-    private static Stream<Connection> listConnections(XAResource resource) {
+    static Stream<Connection> listConnections(XAResource resource) {
         return listDriverResources(resource).map(driver -> (Connection) readField(driver, driver.getClass(), "conn"));
     }
 
@@ -213,7 +213,7 @@ public final class PostgresBranches {
         }
     }
 
-    private static Object callMethod(Object owner, String name) {
+    static Object callMethod(Object owner, String name) {
         try {
             return owner.getClass().getMethod(name).invoke(owner);
         } catch (ReflectiveOperationException exception) {
@@ -221,7 +221,7 @@ public final class PostgresBranches {
         }
     }
 
-    private static IllegalStateException buildAccessError(String memberName, Exception cause) {
+    static IllegalStateException buildAccessError(String memberName, Exception cause) {
         return new IllegalStateException("cannot access " + memberName + " of pgjdbc; use pgjdbc 42.7", cause);
     }
 }

@@ -35,6 +35,7 @@ public final class SupportedResources {
             return;
         }
         PostgresBranches.checkNotReadOnly(resource);
+        PostgresTransactions.checkNotIdle(resource);
         // A pool that enlists the driver's own resource shows only as a listener of its connection.
         Object unknown = Stream.concat(Stream.ofNullable(findUnknownLayer(resource, List.of())),
                 PostgresBranches.listListeners(resource).filter(pool -> !isTrusted(pool))).findFirst().orElse(null);

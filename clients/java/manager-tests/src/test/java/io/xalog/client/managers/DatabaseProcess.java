@@ -16,6 +16,7 @@ import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinateTransac
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
 import com.arjuna.ats.jdbc.TransactionalDriver;
 import com.atomikos.datasource.ResourceException;
+import com.atomikos.datasource.xa.jdbc.JdbcTransactionalResource;
 import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.Propagation;
@@ -113,7 +114,7 @@ final class DatabaseProcess {
         client = XalogClient.newBuilder(endpoint).build();
         // Atomikos enlists only a resource that is registered for recovery.
         List<XAResource> others = List.of();
-        if (managerType == Manager.ATOMIKOS) {
+        if (managerType == Manager.ATOMIKOS && !steps.contains("register-databases")) {
             others = List.of(source.getXAConnection().getXAResource(), new SuspendableResource(),
                     new ForwardingResource(null), new Readable(connection.getXAResource()));
         }
@@ -216,6 +217,8 @@ final class DatabaseProcess {
             case "close-pool-in-commit" -> transaction.enlistResource(new HookResource(null, this::startPoolClose));
             case "wait-for-pool-close" -> poolCloser.join();
             case "crash-in-commit" -> transaction.enlistResource(new HookResource(null, HookResource.CRASH));
+            case "disconnect" -> terminateOtherConnections();
+            case "register-databases" -> registerDatabases();
             case "disconnect-in-commit" ->
                     transaction.enlistResource(new HookResource(null, this::terminateOtherConnections));
             case "commit-with-paused-backend" -> commitWithPausedBackend();
@@ -337,6 +340,15 @@ final class DatabaseProcess {
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown step " + step);
         }
+    }
+
+    /** Atomikos scans them in this order. The first refuses each login. */
+    private void registerDatabases() {
+        PGXADataSource unavailableSource = new PGXADataSource();
+        unavailableSource.setUrl(source.getUrl());
+        unavailableSource.setDatabaseName("absent");
+        Configuration.addResource(new JdbcTransactionalResource("unavailable", unavailableSource));
+        Configuration.addResource(new JdbcTransactionalResource("available", source));
     }
 
     private void importIntoAtomikos() throws SystemException {

@@ -320,6 +320,17 @@ class ResourceSafetyTest extends DatabaseFixture {
         assertEquals(List.of(1L, 1L), readCounters());
     }
 
+    /** Only the periodic scan recovers a database that registers after init(). */
+    @Test
+    void atomikosRecoversADatabaseAfterAnUnavailableOne() throws Exception {
+        assertEquals("crashed",
+                runSteps(Manager.ATOMIKOS, "begin write-node crash-in-commit enlist-database insert commit", ""));
+        assertEquals(1, queryCount("pg_prepared_xacts"));
+        runSteps(Manager.ATOMIKOS, "register-databases begin report-status-and-wait", "");
+        waitUntil("the branch is committed", () -> queryCount("pg_prepared_xacts") == 0);
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
     @Test
     void recoverySurvivesTheLossOfAllConnections() throws Exception {
         runSteps("create-agroal-pool fill-pool begin write-node disconnect-in-commit borrow-from-agroal insert"

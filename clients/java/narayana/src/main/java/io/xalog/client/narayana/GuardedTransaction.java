@@ -7,6 +7,7 @@ import com.arjuna.ats.internal.arjuna.coordinator.ReaperWorkerThread;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.PostgresTransactions;
 import io.xalog.client.jdbc.SupportedResources;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
@@ -29,6 +30,7 @@ final class GuardedTransaction extends TransactionImple {
     private final BasicAction action;
     /** Unlike getResources, it includes those that have joined another's branch. */
     private final List<XAResource> checkedResources = new CopyOnWriteArrayList<>();
+    private final List<XAResource> markedResources = new CopyOnWriteArrayList<>();
     /** Those of databases other than PostgreSQL, which their XAResource does not reveal. */
     private final List<Connection> pooledConnections = new CopyOnWriteArrayList<>();
     private final List<XaCallTimeout> xaCallTimeouts = new CopyOnWriteArrayList<>();
@@ -93,8 +95,19 @@ final class GuardedTransaction extends TransactionImple {
             checkedResources.add(resource);
         }
         boolean isEnlisted = super.enlistResource(resource, parameters);
+        if (isEnlisted && markedResources.stream().noneMatch(marked -> marked == resource)
+                && PostgresTransactions.setMarker(resource)) {
+            markedResources.add(resource);
+        }
         addDirectTimeouts();
         return isEnlisted;
+    }
+
+    /** Agroal disables autoCommit, so the statement after an SQL ROLLBACK begins another transaction. */
+    void checkMarkers() {
+        if (!markedResources.isEmpty() && SupportedResources.hasXalogResource(checkedResources)) {
+            markedResources.forEach(PostgresTransactions::checkMarker);
+        }
     }
 
     /** Beside xalog, limits the XA calls of the connections that are not Agroal's, which registers its own timeouts. */

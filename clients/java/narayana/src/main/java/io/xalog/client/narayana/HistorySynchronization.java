@@ -94,6 +94,9 @@ final class HistorySynchronization implements Synchronization {
         }
         SupportedResources.checkTransaction(resources, EnlistmentCheck.SUPPORTED_POOL);
         resources.forEach(PostgresBranches::checkNotAborted);
+        if (transaction instanceof GuardedTransaction guarded) {
+            guarded.checkMarkers();
+        }
         HibernateFactories.checkNoneClosed(factoryCloseCount, resources);
     }
 

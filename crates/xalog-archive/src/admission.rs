@@ -186,7 +186,12 @@ impl AdmissionRules<'_> {
                 Ok(EndpointChange::Moved) => {}
                 Ok(EndpointChange::Copied) => return Err(self.describe_second_copy(source, store)),
                 Ok(EndpointChange::Unproven) => {
-                    return Ok(Admission::Deferred(self.describe_unproven_move(source, store)));
+                    // The flag that admits a move also accepts lost records, so the advice must name those.
+                    return Ok(Admission::Deferred(match source.check_position(store).await {
+                        Ok(()) => self.describe_unproven_move(source, store),
+                        Err(ArchiveError::Diverged(reason)) => self.describe_lost_records(&reason),
+                        Err(error) => error,
+                    }));
                 }
                 Err(error) => return Ok(Admission::Deferred(error)),
             }

@@ -37,7 +37,7 @@ pub struct CutStart {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoreEntry {
     pub store_id: StoreId,
-    /// Tells an operator which store this is.
+    /// The archiver's endpoint of the store, with the leader's address.
     pub endpoint: String,
     /// See [`xalog_log::Identity::salt`].
     pub salt: u64,

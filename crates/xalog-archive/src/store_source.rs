@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use xalog_client::{AdminClient, ArchiveSource, Client, ClientError, ClientOptions};
+use xalog_client::{AdminClient, ArchiveSource, Client, ClientError, ClientOptions, split_endpoint};
 use xalog_log::{HistoryPosition, Location, SegmentId, StoreId};
 use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatchesResponse, TimelineStatus};
 
@@ -155,10 +155,25 @@ impl StoreSource {
     }
 
     /// Fails with [`ArchiveError::Diverged`] if the store lacks the position of `store`, however old that is.
+    pub async fn check_position(&mut self, store: &StoreEntry) -> Result<()> {
+        self.read_batches((store.position, store.next_batch), 0).await.map(drop)
+    }
+
+    /// [`Self::check_position`] for a store that is no clone.
     pub async fn confirm_position(&mut self, store: &StoreEntry) -> Result<()> {
-        self.read_batches((store.position, store.next_batch), 0).await?;
+        self.check_position(store).await?;
         self.proven_timeline_id = Some(store.position.timeline_id);
         Ok(())
+    }
+
+    /// Adds a leader that has replaced a listed member, so that a later archiver recognizes the store at its address.
+    fn format_archived_endpoint(&self) -> String {
+        match self.client.get_leader_address() {
+            Some(leader) if split_endpoint(&self.endpoint).all(|address| address != leader) => {
+                format!("{}+{leader}", self.endpoint)
+            }
+            _ => self.endpoint.clone(),
+        }
     }
 
     /// A chain starts at the present, before its first base, because the history may expire while that is copied.
@@ -171,7 +186,7 @@ impl StoreSource {
         }
         Ok(StoreEntry {
             store_id,
-            endpoint: self.endpoint.clone(),
+            endpoint: self.format_archived_endpoint(),
             salt,
             chain_round_number,
             start: None,
@@ -204,7 +219,7 @@ impl StoreSource {
         target: HistoryPosition,
         count_bytes: impl Fn(u64),
     ) -> Result<()> {
-        store.endpoint.clone_from(&self.endpoint);
+        store.endpoint = self.format_archived_endpoint();
         self.drop_unusable_base(archive, round, store).await?;
         let deadline = Instant::now() + COPY_TIMEOUT;
         while store.position.sequence < target.sequence {

@@ -13,7 +13,7 @@ use xalog_harness::power_loss::{FileSystemType, PowerLossVolume};
 use xalog_log::StoreId;
 
 use super::fixture::*;
-use crate::support::*;
+use crate::support::{group::TestGroup, *};
 
 const PRUNING_ARGUMENTS: [&str; 4] = ["--retention", "1s", "--base-interval", "1s"];
 
@@ -513,4 +513,46 @@ async fn an_archiver_follows_a_store_to_another_host_name_and_with_the_flag_to_a
     let _archiver = archive.start_archiver(&endpoints[1..], &[&archive.read_advised_flag()]);
     archive.wait_for_restore_point().await;
     assert_eq!(archive.list_latest_keys(&nodes[1..]).await, ["moved"]);
+}
+
+#[tokio::test]
+async fn an_archiver_names_an_old_disk_at_another_address() {
+    let (mut nodes, archive) = ([TestNode::start(), TestNode::start()], TestArchive::create());
+    commit_booking(&nodes[..1], "first").await;
+    copy_directory(&mut nodes[0], "old");
+    let archiver = archive.start_archiver(&list_endpoints(&nodes[..1]), &[]);
+    commit_booking(&nodes[..1], "lost").await;
+    archive.wait_for_restore_point().await;
+    drop(archiver);
+    nodes[0].process.kill().unwrap();
+    let path = nodes[0].directory.path().join("old");
+    serve_directory(&mut nodes[1], path.to_str().unwrap()).await;
+    let _archiver = archive.start_archiver(&list_endpoints(&nodes[1..]), &[]);
+    archive.wait_for_message("--accept-history-change").await;
+    let log = archive.read_log();
+    assert!(log.contains("lacks archived records") && !log.contains("If the store has moved"), "{log}");
+}
+
+#[tokio::test]
+async fn a_restarted_archiver_follows_an_idle_store_to_the_member_that_has_replaced_its_node() {
+    let (mut group, archive) = (TestGroup::create_with_spares(2, 0), TestArchive::create());
+    group.members[0].serve_arguments.clear();
+    group.restart_members();
+    try_put(&group.connect_to_leader().await, "first", "").await.unwrap();
+    let archiver = archive.start_archiver(&[group.members[0].get_endpoint()], &[]);
+    archive.wait_for_restore_point().await;
+    group.change_members(0, &["replace-member"], &[0, 1]).assert_success();
+    archive.wait_for_restore_point().await;
+    group.members[0].kill().unwrap();
+    archive.wait_for_restore_point().await;
+    drop(archiver);
+
+    let last_number = archive.read_last_round().await.number;
+    let _archiver = archive.start_archiver(&[group.members[1].get_endpoint()], &[]);
+    wait_until("the archiver makes a later time restorable", async || {
+        assert!(!archive.read_log().contains("may serve a clone"), "{}", archive.read_log());
+        let point = archive.open_reader().find_latest_point().await.unwrap().unwrap();
+        point.round.number > last_number
+    })
+    .await;
 }

@@ -161,8 +161,8 @@ impl<'a> GroupEndpoint<'a> {
             None => Err(errors.swap_remove(0)),
             Some(answer) if answer.1.members.is_empty() => Ok(answer),
             Some((address, _)) => Err(ReplicationError::Unreachable(format!(
-                "{address} answers, but most addresses of --endpoint {} are not members of its store; update --endpoint, or \
-                 pass --store-id",
+                "{address} answers, but at least half of the addresses of --endpoint {} are not members of its store; list \
+                 only its current members, without one that is yet to be added, or pass --store-id",
                 self.connection.endpoint
             ))
             .into()),

@@ -480,3 +480,14 @@ async fn a_member_whose_connections_open_more_slowly_than_a_heartbeat_times_out_
     group.run_command(group.wait_for_leader().await, &["add-member", "--learner", &address]).assert_success();
     group.wait_for_state(3, NodeState::Following).await;
 }
+
+#[tokio::test]
+async fn an_addition_explains_an_endpoint_that_lists_the_new_member_beside_a_single_node() {
+    let mut group = TestGroup::create_with_spares(2, 0);
+    group.members[0].serve_arguments.clear();
+    group.members[0].start().unwrap();
+    group.wait_for_leader().await;
+    let result =
+        run_xalog(&["add-member", &group.members[1].get_endpoint(), "--endpoint", &group.get_endpoint()]);
+    result.assert_failure(6, "at least half of the addresses");
+}

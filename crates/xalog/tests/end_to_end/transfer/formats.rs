@@ -95,9 +95,11 @@ fn a_header_that_has_joined_every_row_is_refused() {
 #[test]
 fn a_title_that_hides_a_header_and_its_rows_is_refused() {
     let node = TestNode::start();
-    for (title, row_number) in
-        [("\"Parts, May\nkey,value\na,x\nb,pipe 12\"", 1), ("Parts\nkey;value\na;x", 2)]
-    {
+    for (title, row_number) in [
+        ("\"Parts, May\nkey,value\na,x\nb,pipe 12\"", 1),
+        ("Parts\nkey;value\na;x", 2),
+        ("key;\"value;note\na;x;y", 1),
+    ] {
         import_file(&node, format!("{title}\nkey,value\nc,z\n"), &[])
             .assert_failure(2, &format!("the title in row {row_number}: it has the header"));
     }

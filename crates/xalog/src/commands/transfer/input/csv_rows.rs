@@ -251,7 +251,12 @@ impl Header {
 /// A title that lacks its closing quote, or a file with another delimiter, may hide a header and its rows.
 fn check_title(record: &ByteRecord, arguments: &InputArguments) -> Result<(), String> {
     let mut lines = record.iter().flat_map(|field| field.split(is_line_end));
-    match lines.find(|line| find_header(line, arguments).is_ok()) {
+    // The hidden header may lack a quote too.
+    let is_header = |line: &&[u8]| {
+        let unquoted_line = Vec::from_iter(line.iter().copied().filter(|byte| *byte != b'"'));
+        find_header(line, arguments).is_ok() || find_header(&unquoted_line, arguments).is_ok()
+    };
+    match lines.find(is_header) {
         Some(line) => Err(format!(
             "it has the header {}, whose rows would be skipped; add a missing quote, or import each file by itself",
             quote_bytes(line)

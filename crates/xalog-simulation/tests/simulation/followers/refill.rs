@@ -6,8 +6,12 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::{Instant, sleep};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_replication::control::MemberPhase;
+use xalog_simulation::requests::build_put;
 
-use super::fixture::{CAPACITY, Setup, count_rows};
+use super::{
+    fixture::{CAPACITY, Setup, build_options, count_rows},
+    space::commit_when_admitted,
+};
 
 async fn overwrite_random_row(setup: &mut Setup, random: &mut SmallRng, row_count: u64) {
     setup.write_rows([random.random_range(0..row_count)], Some(2)).await;
@@ -47,6 +51,41 @@ fn a_refill_ends_on_a_disk_that_is_little_faster_than_the_load_and_retains_few_s
         let log_bytes = log.get_manifest().sum_segment_lengths();
         assert!(max_retained_bytes < log_bytes / 8, "pins kept {max_retained_bytes} bytes of {log_bytes}");
         assert_eq!(engine.get_status().throttle_count, throttle_count);
+        setup.wait_for_follower().await;
+        setup.audit_follower().await;
+    });
+}
+
+#[test]
+fn a_distant_follower_catches_up_under_load_while_the_volume_of_the_leader_is_nearly_full() {
+    build_runtime().block_on(async {
+        let (mut setup, mut random) = (Setup::start(2, 8 * CAPACITY).await, SmallRng::seed_from_u64(1));
+        let (engine, row_count) = (setup.get_engine().clone(), count_rows(100));
+        setup.write_rows(0..row_count, Some(1)).await;
+        sleep(Duration::from_secs(60)).await;
+        setup
+            .leader_disk
+            .set_capacity(setup.leader_disk.get_used_bytes() + 11 * build_options().segment_size);
+        let mut overwrite_row = async |setup: &mut Setup| {
+            let key = random.random_range(0..row_count);
+            setup.branch_count += 1;
+            let put = build_put(&key.to_be_bytes(), &[2; 7000]);
+            commit_when_admitted(&engine, &format!("put{}", setup.branch_count), put).await;
+            setup.rows.insert(key, Some(2));
+            sleep(Duration::from_millis(30)).await;
+        };
+        setup.stop_follower(0);
+        for _ in 0..row_count {
+            overwrite_row(&mut setup).await;
+        }
+        setup.network.lock().file_delay = Duration::from_millis(200);
+        setup.network.lock().undelayed_index = Some(1);
+        setup.start_follower(0);
+        let start_time = Instant::now();
+        while setup.list_followers()[0].phase() != MemberPhase::Counting {
+            assert!(start_time.elapsed() < Duration::from_secs(60), "{:?}", setup.list_followers());
+            overwrite_row(&mut setup).await;
+        }
         setup.wait_for_follower().await;
         setup.audit_follower().await;
     });

@@ -1,7 +1,6 @@
 # Refused bookings of a coordinator without `release_interval` use up a full node's reserve
 
-Status: open, in part
-Rank: 3
+Status: fixed
 Scripts: clients4/refused-bookings-consume-the-reserve
 
 - **Found by:** a model tester, on real processes, while testing the fixes.
@@ -9,5 +8,6 @@ Scripts: clients4/refused-bookings-consume-the-reserve
 - **Cause:** The coordinator sends a conditional rollback for each. A full node [admits those](full-node-blocks-resolution.md), or branches would stay locked on healthy nodes, and nothing releases their outcomes.
 - **Fix:** Once other work that frees nothing is refused, `UNLESS_FENCED` rollbacks of unknown XIDs may take only a tenth of a segment. An owner needs the rollback of one participant, so it does without the full node's. A resolver sends `UNLESS_VOTED`, which may now use the first spare segment. Answering without a record lost: a delayed copy of the refused request could still vote.
 - **Second fix:** If every participant refused both the booking and its rollback, the owner reported an unknown outcome and resolved it with `UNLESS_VOTED`, which used the reserve again. The coordinator now remembers that refusal for each store, and uses presumed abort for a transaction whose stores all have it. That needs no rollback record, so the caller gets a plain refusal. Cost: until such a store has voted again, those transactions take three syncs, and no other coordinator takes them over.
-- **Still open:** The bookings that are in flight at a store's first refusal still need the resolver, and so do those after each later vote, such as a delete's. The node sets no limit on `UNLESS_VOTED`, because it cannot tell a flood from the rollbacks that [free locks on healthy nodes](full-node-blocks-resolution.md): both name an unknown XID. A coordinator of 0.2.0 without `release_interval` can therefore still use up the reserve. A fixed share for `UNLESS_VOTED` was considered and not built: once it is used, branches would stay locked on healthy nodes.
-- **Test:** `crates/xalog/tests/scenarios/full_volume.rs`, `bookings_that_every_participant_refuses_are_rolled_back_without_a_resolver`, which needs root. `crates/xalog-engine/tests/engine/reserve.rs`: `conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes`, and the expected failure `rollbacks_of_a_resolver_leave_the_reserve_for_deletes`.
+- **Third fix:** The bookings that are in flight at a store's first refusal still need the resolver, and the node set no limit on `UNLESS_VOTED`. It cannot tell a flood from the rollbacks that [free locks on healthy nodes](full-node-blocks-resolution.md), because both name an unknown XID. Both were therefore admitted until the reserve was gone, and then refused together with every delete. Now they may take only a tenth of the last segment above the space that cleaning needs, so deletes can end the shortage. In the test, keeping half a segment or two segments worked too.
+- **Cost:** After such a flood, a resolver is refused up to one segment earlier than before. Its branches on other nodes stay locked until rows are deleted or space is added.
+- **Test:** `crates/xalog/tests/scenarios/full_volume.rs`, `bookings_that_every_participant_refuses_are_rolled_back_without_a_resolver`, which needs root. `crates/xalog-engine/tests/engine/reserve.rs`: `conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes` and `rollbacks_of_a_resolver_leave_the_reserve_for_deletes`. The third fix ran only on the simulated disk.

@@ -96,6 +96,8 @@ pub struct DiskSpace {
     reserve_rollback_count: AtomicU64,
     /// Likewise the owners' conditional rollbacks of unknown XIDs.
     reserve_owner_rollback_count: AtomicU64,
+    /// Likewise the resolvers', but only those at the cleaning floor.
+    reserve_resolver_rollback_count: AtomicU64,
     /// Likewise the released ranges that merged with no other.
     reserve_range_count: AtomicU64,
     /// Likewise the branches of deletes that found no row, less those for which deleted rows have made up.
@@ -136,6 +138,7 @@ impl DiskSpace {
             admitted_bytes: CachePadded::default(),
             reserve_rollback_count: AtomicU64::new(0),
             reserve_owner_rollback_count: AtomicU64::new(0),
+            reserve_resolver_rollback_count: AtomicU64::new(0),
             reserve_range_count: AtomicU64::new(0),
             empty_delete_count: AtomicU64::new(0),
             is_at_cleaning_floor: AtomicBool::new(false),
@@ -229,16 +232,25 @@ impl DiskSpace {
 
     /// Admits the rollback of an unknown XID, whose outcome frees nothing. A resolver sends one for each transaction
     /// that is in doubt elsewhere. An owner may send one for each refused branch, so those have a share of the reserve.
+    /// A resolver's have a share only of the last segment above the cleaning floor, without which no row could be deleted.
     pub fn admit_unknown_rollback(
         &self,
         log: &Log,
         condition: RollbackCondition,
     ) -> Result<(), RequestError> {
         let result = self.check_write(log, WriteKind::FreesNothing);
-        let take_share = || self.reserve_owner_rollback_count.fetch_add(1, Relaxed) < get_rollback_limit(log);
+        let take_share = |count: &AtomicU64| count.fetch_add(1, Relaxed) < get_rollback_limit(log);
         match condition {
-            RollbackCondition::UnlessVoted => self.check_last_segment(log),
-            RollbackCondition::UnlessFenced if result.is_err() && take_share() => {
+            RollbackCondition::UnlessVoted
+                if result.is_ok()
+                    || !self.is_at_cleaning_floor.load(Relaxed)
+                    || take_share(&self.reserve_resolver_rollback_count) =>
+            {
+                self.check_last_segment(log)
+            }
+            RollbackCondition::UnlessFenced
+                if result.is_err() && take_share(&self.reserve_owner_rollback_count) =>
+            {
                 self.check_last_segment(log)
             }
             _ => result,
@@ -536,6 +548,7 @@ impl DiskSpace {
         }
         if self.check_write(log, WriteKind::FreesNothing).is_ok() {
             self.reserve_owner_rollback_count.store(0, Relaxed);
+            self.reserve_resolver_rollback_count.store(0, Relaxed);
             self.reserve_range_count.store(0, Relaxed);
         }
         self.is_at_cleaning_floor.store(

@@ -188,9 +188,7 @@ async fn conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
     check_deletes_after_conditional_rollbacks(RollbackCondition::UnlessFenced).await;
 }
 
-/// An open bug: see `journal/bugs/refused-bookings-consume-the-reserve.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is refused")]
 async fn rollbacks_of_a_resolver_leave_the_reserve_for_deletes() {
     check_deletes_after_conditional_rollbacks(RollbackCondition::UnlessVoted).await;
 }

@@ -3,7 +3,13 @@
 //! A node with a cold store has about 80 threads. mimalloc keeps pages for each of them, which took 140 MiB
 //! beyond the live data, where jemalloc's shared arenas take 55. See `journal/memory-bounds.md`.
 
-use std::ffi::c_char;
+use std::{
+    ffi::c_char,
+    fs::File,
+    io::{self, Read, Seek},
+    thread,
+    time::Duration,
+};
 
 use tikv_jemalloc_ctl::raw;
 use tikv_jemallocator::Jemalloc;
@@ -24,9 +30,62 @@ const MIN_HUGE_PAGE_CACHE_SIZE: usize = 2 << 30;
 const HUGE_PAGE_OVERHEAD: usize = 512 << 20;
 /// With a smaller cache, free pages return to the operating system within this time. The default is 10 s.
 const DECAY_TIME_MS: isize = 1000;
+/// What the sizing rule allows beside the cache and the branch memory.
+const BASE_MEMORY_BYTES: usize = 256 << 20;
+/// Large requests free a few tens of megabytes in this time.
+const RESIDENT_SIZE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const STATUS_PATH: &str = "/proc/self/status";
 
-/// Chooses the page size of a node's heap, and adjusts its cache to that.
+/// Chooses the page size of a node's heap, adjusts its cache to that, and keeps its free pages within the sizing rule.
 pub fn configure_heap(options: &mut EngineOptions) {
+    // The rule's further quarter of the branch memory is the margin for the time until the next check.
+    let threshold_bytes = (options.cache_size.saturating_add(BASE_MEMORY_BYTES))
+        .saturating_add(options.limits.max_branch_memory_bytes);
+    configure_pages(options);
+    let warn_of_failure = |error: io::Error| {
+        tracing::warn!(%error, "cannot watch the resident size; the node may need more memory");
+    };
+    let watch_heap = move || purge_above_threshold(threshold_bytes).unwrap_or_else(warn_of_failure);
+    thread::Builder::new().name("heap-monitor".into()).spawn(watch_heap).map_or_else(warn_of_failure, drop);
+}
+
+/// Free pages stay resident for the decay time, so their size follows the rate of requests, which no budget limits.
+/// Returns only after an error.
+fn purge_above_threshold(threshold_bytes: usize) -> io::Result<()> {
+    let mut status_file = File::open(STATUS_PATH)?;
+    loop {
+        thread::sleep(RESIDENT_SIZE_CHECK_INTERVAL);
+        if read_resident_bytes(&mut status_file)? > threshold_bytes {
+            purge_free_pages();
+        }
+    }
+}
+
+fn read_resident_bytes(status_file: &mut File) -> io::Result<usize> {
+    let mut status = Vec::new();
+    status_file.rewind()?;
+    status_file.read_to_end(&mut status)?;
+    let text = String::from_utf8_lossy(&status);
+    let mut words = text.split_whitespace().skip_while(|word| *word != "VmRSS:");
+    words.nth(1).unwrap_or_default().parse().map(|kib: usize| kib << 10).map_err(io::Error::other)
+}
+
+/// A decay time of 0 purges an arena at once. The safe interface cannot call `arena.<i>.purge`, which takes no value.
+fn purge_free_pages() {
+    // This count includes the arena of allocations from 8 MiB on.
+    for index in 0..tikv_jemalloc_ctl::arenas::narenas::read().unwrap_or(0) {
+        let name = format!("arena.{index}.dirty_decay_ms\0");
+        // SAFETY: the control is an `ssize_t`. It fails for an arena that does not exist yet.
+        unsafe {
+            if let Ok(time_ms) = raw::read::<isize>(name.as_bytes()) {
+                let _ = raw::write(name.as_bytes(), 0_isize);
+                let _ = raw::write(name.as_bytes(), time_ms);
+            }
+        }
+    }
+}
+
+fn configure_pages(options: &mut EngineOptions) {
     if options.cache_size >= MIN_HUGE_PAGE_CACHE_SIZE {
         options.cache_size -= HUGE_PAGE_OVERHEAD;
         options.has_fixed_cache_shares = true;
@@ -56,10 +115,28 @@ mod tests {
 
     #[test]
     fn a_node_with_the_default_cache_has_four_arenas_of_small_pages_that_decay_quickly() {
-        configure_heap(&mut EngineOptions::default());
+        configure_pages(&mut EngineOptions::default());
+        purge_free_pages();
         assert_eq!(tikv_jemalloc_ctl::opt::narenas::read(), Ok(4));
         // SAFETY: the control is an `ssize_t`.
         assert_eq!(unsafe { raw::read(b"arena.0.dirty_decay_ms\0") }, Ok(DECAY_TIME_MS));
         assert_eq!(rustix::thread::transparent_huge_pages_are_disabled(), Ok(true));
+        assert_free_pages_are_purged_above_threshold();
+    }
+
+    /// It changes the whole process's heap, so it cannot run as a concurrent test.
+    fn assert_free_pages_are_purged_above_threshold() {
+        let mut options = EngineOptions { cache_size: 0, ..EngineOptions::default() };
+        options.limits.max_branch_memory_bytes = 0;
+        configure_heap(&mut options);
+        // Without decay, only the monitor returns pages.
+        set_decay_time(-1).unwrap();
+        let mut status_file = File::open(STATUS_PATH).unwrap();
+        drop(std::hint::black_box(vec![vec![1_u8; 64 << 10]; (2 * BASE_MEMORY_BYTES) >> 16]));
+        let is_purged = (0..3000).any(|_| {
+            thread::sleep(RESIDENT_SIZE_CHECK_INTERVAL);
+            read_resident_bytes(&mut status_file).unwrap() <= BASE_MEMORY_BYTES
+        });
+        assert!(is_purged, "more than {BASE_MEMORY_BYTES} bytes have stayed resident");
     }
 }

@@ -262,3 +262,26 @@ async fn unread_unary_responses_of_small_rows_count_their_encoded_length() {
     .await;
     assert_peak_memory(&node, max_bytes);
 }
+
+/// Returns the number of committed branches. Each reads 8 MiB and writes 28 MiB.
+async fn run_large_branches(client: Client, worker_index: usize) -> usize {
+    let keys = Vec::from_iter((0..7).map(|index| format!("{worker_index}/{index}")));
+    let mut commit_count = 0;
+    for index in 0..12 {
+        let gets = keys[..2].iter().map(|key| get(&**key));
+        let operations = gets.chain(keys.iter().map(|key| put(&**key, vec![index; 4 * MIB]))).collect();
+        let request = create_execute(&format!("{worker_index}-{index}"), operations, Completion::Commit);
+        commit_count += usize::from(client.execute(request).await.is_ok());
+    }
+    commit_count
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_branches_beside_large_reads_stay_within_the_sizing_rule() {
+    let _permit = acquire_large_test_permit().await;
+    let (node, max_bytes) = start_sized_node(256);
+    let workers = (0..16).map(|index| tokio::spawn(run_large_branches(node.create_client(), index)));
+    assert!(join_all(workers).await.into_iter().map(Result::unwrap).sum::<usize>() > 0);
+    node.print_peak_memory("large branches");
+    assert_peak_memory(&node, max_bytes + LARGE_REQUEST_BYTES);
+}

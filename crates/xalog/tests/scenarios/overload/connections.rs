@@ -152,11 +152,9 @@ async fn paused_streams_do_not_stop_the_decisions_of_their_connection() {
     wait_until("the branch is committed", async || list_in_doubt(&client).await.is_empty()).await;
 }
 
-#[tokio::test]
-async fn a_decision_passes_a_large_request_while_other_clients_fill_the_receive_pool() {
-    let node = TestNode::start();
-    prepare_branch(&node.create_client(), "holder", vec![put("key", "value")]).await;
-    let connection = RawConnection::open(&node).await;
+/// Runs `test` on a stream of a connection on which two other calls send the largest request a byte at a time.
+async fn run_beside_slow_senders(node: &TestNode, test: impl AsyncFnOnce(RawStream)) {
+    let connection = RawConnection::open(node).await;
     let mut slow_calls =
         join_all((0..2).map(|_| connection.start_call("Multiplex", Vec::new(), MAX_REQUEST_SIZE))).await;
     let send_slowly = async {
@@ -165,12 +163,22 @@ async fn a_decision_passes_a_large_request_while_other_clients_fill_the_receive_
             slow_calls.iter_mut().for_each(|(_, sender)| sender.send_data(vec![0].into(), false).unwrap());
         }
     };
-    let decide = async {
+    let run_test = async {
         // The node has read the lengths of the slow requests when it answers a later one.
         let mut stream = RawStream::open(&connection, create_probe()).await;
         stream.receive_response().await;
         stream.send_request(create_probe());
         stream.receive_response().await;
+        test(stream).await
+    };
+    tokio::select! { () = send_slowly => {}, result = tokio::time::timeout(LONG_TIMEOUT, run_test) => result.unwrap() }
+}
+
+#[tokio::test]
+async fn a_decision_passes_a_large_request_while_other_clients_fill_the_receive_pool() {
+    let node = TestNode::start();
+    prepare_branch(&node.create_client(), "holder", vec![put("key", "value")]).await;
+    run_beside_slow_senders(&node, async |mut stream| {
         stream.send_request(Request::Execute(create_write("large", 0, 8 * MIB)));
         stream.send_request(Request::Commit(create_commit("holder")));
         let response = stream.receive_response().await;
@@ -179,8 +187,20 @@ async fn a_decision_passes_a_large_request_while_other_clients_fill_the_receive_
             "{response:?}"
         );
         assert!(matches!(stream.receive_response().await, Response::Commit(_)));
-    };
-    tokio::select! { () = send_slowly => {}, result = tokio::time::timeout(LONG_TIMEOUT, decide) => result.unwrap() }
+    })
+    .await;
+}
+
+/// An open bug: see `journal/bugs/decision-burst-of-paused-streams.md`.
+#[tokio::test]
+#[should_panic(expected = "the large request is refused")]
+async fn a_large_request_is_accepted_beside_slow_senders_that_have_sent_only_a_few_bytes() {
+    run_beside_slow_senders(&TestNode::start(), async |mut stream| {
+        stream.send_request(Request::Execute(create_write("large", 0, 8 * MIB)));
+        let response = stream.receive_response().await;
+        assert!(matches!(response, Response::Execute(_)), "the large request is refused: {response:?}");
+    })
+    .await;
 }
 
 #[tokio::test]

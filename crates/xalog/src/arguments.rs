@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytesize::ByteSize;
-use clap::Args;
+use clap::{ArgMatches, Args, FromArgMatches, Id, parser::ValueSource};
 use xalog_client::{AdminClient, Client, ClientOptions, TlsContext, TlsFiles};
 use xalog_log::SegmentId;
 
@@ -38,6 +38,48 @@ pub fn split_endpoint_list<'a, T: From<&'a str>>(values: &'a [String]) -> Vec<T>
 
 pub fn parse_store_id(text: &str) -> Result<[u8; 16], String> {
     hex::FromHex::from_hex(text.trim()).map_err(|error| format!("expected 32 hexadecimal digits: {error}"))
+}
+
+/// The arguments that are on the command line, and not from a variable or a default. It adds no flag. Flatten it before
+/// the arguments that it is asked about, because parsing removes them.
+#[derive(Clone)]
+pub struct ExplicitFlags(Vec<Id>);
+
+impl ExplicitFlags {
+    pub fn contains(&self, field_name: &str) -> bool {
+        self.0.iter().any(|id| id == field_name)
+    }
+
+    /// For a flag that the command would ignore. Unlike `conflicts_with`, it accepts the flag's variable, which may be set
+    /// for other commands.
+    pub fn refuse_flag(&self, field_name: &str, reason: &str) -> anyhow::Result<()> {
+        if self.contains(field_name) {
+            let message = format!("--{} does not apply: {reason}", field_name.replace('_', "-"));
+            return Err(ExitStatus::InvalidArgument.with_message(message));
+        }
+        Ok(())
+    }
+}
+
+impl FromArgMatches for ExplicitFlags {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let is_explicit = |id: &&Id| matches.value_source(id.as_str()) == Some(ValueSource::CommandLine);
+        Ok(Self(matches.ids().filter(is_explicit).cloned().collect()))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|updated| *self = updated)
+    }
+}
+
+impl Args for ExplicitFlags {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        command
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        command
+    }
 }
 
 #[derive(Args, Clone)]

@@ -10,16 +10,18 @@ use xalog_client::{ClientError, ClientOptions};
 use xalog_proto::Xid;
 
 use crate::{
-    arguments::{ConnectionArguments, split_endpoint_list},
+    arguments::{ConnectionArguments, ExplicitFlags, split_endpoint_list},
     exit_status::ExitStatus,
     output::{escape_bytes, print_line, print_table},
 };
 
 /// One store or several. Flatten it last. `XALOG_ENDPOINTS` does not apply, so that a variable which is set
 /// for `status` does not change what a command for one store does.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct FleetArguments {
-    /// Every store of the fleet; + joins the members of a group
+    #[command(flatten)]
+    explicit_flags: ExplicitFlags,
+    /// Every store of the fleet, instead of --endpoint and --store-id; + joins the members of a group
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
     #[command(flatten)]
@@ -32,7 +34,7 @@ impl FleetArguments {
     }
 
     pub fn with_endpoints(&self, endpoints: Vec<String>) -> Self {
-        Self { endpoints, connection: self.connection.clone() }
+        Self { endpoints, ..self.clone() }
     }
 
     pub fn list_endpoints(&self) -> Result<Vec<&str>> {
@@ -46,8 +48,10 @@ impl FleetArguments {
         Err(ExitStatus::InvalidArgument.with_message(message))
     }
 
-    /// Ignores `--store-id`, which names one store.
+    /// Ignores `XALOG_STORE_ID`, which belongs to `XALOG_ENDPOINT`.
     pub fn build_client_options(&self) -> Result<ClientOptions> {
+        self.explicit_flags
+            .refuse_flag("store_id", "it checks the one store at --endpoint, not --endpoints")?;
         Ok(ClientOptions { expected_store_id: None, ..self.connection.build_client_options()? })
     }
 

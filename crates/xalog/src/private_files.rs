@@ -1,13 +1,15 @@
 //! Keeps rows from the machine's other users. The group keeps whatever access the caller's umask gives it.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
 use rustix::{fs::Mode, process::umask};
 use xalog_engine::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME};
+use xalog_platform::file_system::{FileSystem, OsFileSystem};
 
 /// Covers every file that a command or a library creates, except below a default ACL. It must precede the first thread.
 pub fn restrict_umask() {
@@ -19,6 +21,23 @@ pub fn build_private_file_options() -> fs::OpenOptions {
     let mut options = fs::File::options();
     options.write(true).mode(0o660);
     options
+}
+
+/// After any failure or power loss, `path` has its previous content or `bytes`. Follows a symbolic link to an existing file.
+pub fn replace_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+    let directory = path.with_file_name("");
+    // The directory is the user's, where any fixed temporary name may be in use.
+    let mut file = tempfile::Builder::new()
+        .prefix(".xalog-")
+        .make_in(&directory, |path| build_private_file_options().create_new(true).open(path))?;
+    if let Ok(metadata) = path.metadata() {
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    OsFileSystem.sync_directory(&directory)
 }
 
 fn remove_world_access(path: &Path) -> io::Result<()> {

@@ -72,7 +72,7 @@ pub async fn repair_segments(
     list_damaged_segments(environment, data_directory).await
 }
 
-/// Returns `None`, without any effect, unless `data_directory` is a damaged copy of `file_set` whose loss is accepted, and
+/// Returns `None`, without any effect, unless `data_directory` is a copy of `file_set` whose loss is accepted, and
 /// which has not served.
 pub async fn repair_accepted_copy(
     environment: &Environment,
@@ -90,9 +90,12 @@ pub async fn repair_accepted_copy(
         && replica.get_tip() == Some(file_set.tip)
         && replica.get_manifest().is_some_and(|manifest| !has_served(&manifest));
     replica.close();
-    if !is_copy || list_damaged_segments(environment, data_directory).await?.is_empty() {
+    if !is_copy {
         return Ok(None);
     }
-    let damage = repair_segments(environment, source, file_set, data_directory).await?;
+    let mut damage = list_damaged_segments(environment, data_directory).await?;
+    if !damage.is_empty() {
+        damage = repair_segments(environment, source, file_set, data_directory).await?;
+    }
     Ok(Some(CopyReport { summary: file_set.summarize(), damage, truncation: None }))
 }

@@ -455,7 +455,7 @@ async fn transient_read_errors_do_not_truncate_a_restored_log() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repeated_restore_repairs_a_store_whose_loss_is_accepted_and_refuses_an_intact_one() {
+async fn a_repeated_restore_repairs_a_store_whose_loss_is_accepted_and_accepts_an_intact_one() {
     let (initial_disk, _) = create_fleet_backup().await;
     let (backup_path, data_path) = (Path::new(BACKUP_DIRECTORY), Path::new(DATA_DIRECTORY));
     let path = backup_path.join("log/head-000000000000.segment");
@@ -477,7 +477,7 @@ async fn a_repeated_restore_repairs_a_store_whose_loss_is_accepted_and_refuses_a
         disk.delete_file(&path);
         disk.write_file(&path, &bytes);
         assert_eq!(restore_to_disk().await.unwrap().damage, [""; 0], "offset {offset}");
-        assert!(matches!(restore_to_disk().await, Err(ReplicationError::Refused(_))));
+        assert_eq!(restore_to_disk().await.unwrap().damage, [""; 0], "offset {offset}");
         repair_count += 1;
     }
     assert!(repair_count > 0);

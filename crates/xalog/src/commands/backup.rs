@@ -17,7 +17,9 @@ use xalog_backup::{CopyReport, StoreBackup, open_indexed_file_set, restore_rehea
 use xalog_client::{find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_replication::{
-    FileSetSummary, ReplicationError, TransferProgress, accept_data_loss, grpc::GrpcTransport,
+    FileSetSummary, ReplicationError, TransferProgress, accept_data_loss,
+    grpc::GrpcTransport,
+    state::{ReplicaState, Role},
 };
 
 use self::leader_change::{AttemptStore, repeat_after_leader_change};
@@ -30,7 +32,7 @@ use super::{
     verify::check_restored_store,
 };
 use crate::{
-    arguments::{ConnectionArguments, parse_duration},
+    arguments::{ConnectionArguments, ExplicitFlags, parse_duration},
     exit_status::ExitStatus,
     fleet::FleetArguments,
     linked_directories::claim_linked_directories,
@@ -200,6 +202,8 @@ async fn back_up_single_store(
 /// a plan, this also decides every branch that is in doubt. If it is interrupted, repeat it.
 #[derive(Args)]
 pub struct RestoreArguments {
+    #[command(flatten)]
+    explicit_flags: ExplicitFlags,
     #[arg(long, env = "XALOG_BACKUP_DIRECTORY", value_name = "DIRECTORY", required_unless_present = "plan")]
     backup_directory: Option<PathBuf>,
     /// The result of `xalog plan-restore`, instead of --backup-directory
@@ -231,6 +235,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         RestoreOptions { fleet, data_directory, accepts_data_loss, is_rehearsal: *rehearsal, is_json: *json };
     raise_open_file_limit();
     if let Some(plan_path) = &arguments.plan {
+        arguments.explicit_flags.refuse_flag("backup_directory", "--plan restores from an archive")?;
         return restore_plan(plan_path, arguments.archive.as_deref(), options).await;
     }
     let backup_directory = backup_directory.as_ref().expect("clap requires it without --plan");
@@ -259,7 +264,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     }
     if accepts_data_loss {
         accept_data_loss(&environment, data_directory)?;
-    } else {
+    } else if ReplicaState::read(&environment, data_directory)?.is_none_or(|state| state.role != Role::Node) {
         eprintln!("note: it serves after `xalog accept-data-loss`");
     }
     print_line(description)?;

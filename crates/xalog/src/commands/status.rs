@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use clap::{ArgMatches, Args, FromArgMatches, parser::ValueSource};
+use clap::Args;
 use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address, split_endpoint};
@@ -10,7 +10,7 @@ use xalog_proto::{NodeState, NodeStatus, RestorePhase};
 
 use super::{fleet_backup::check_restored_cuts, members::require_one_address};
 use crate::{
-    arguments::{ConnectionArguments, parse_store_id, split_endpoint_list},
+    arguments::{ConnectionArguments, ExplicitFlags, parse_store_id, split_endpoint_list},
     exit_status::{self, ExitStatus},
     output::{escape_bytes, format_duration_ms, print_line, print_table},
 };
@@ -22,9 +22,8 @@ use crate::{
 /// commits until this command has passed for all of them.
 #[derive(Args)]
 pub struct Arguments {
-    // It must precede the arguments whose sources it reads, because parsing removes them.
     #[command(flatten)]
-    precedence: EndpointPrecedence,
+    explicit_flags: ExplicitFlags,
     /// Several nodes, instead of --endpoint
     #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
@@ -35,40 +34,13 @@ pub struct Arguments {
     #[arg(long, value_name = "CUT", conflicts_with = "safe_to_stop")]
     restored_cut: Option<String>,
     /// Exit with 0 only if the group would keep serving without the one member at --endpoint
-    #[arg(long, conflicts_with = "json")]
+    #[arg(long, conflicts_with_all = ["json", "waive_store"])]
     safe_to_stop: bool,
     /// Print a JSON array with every metric of each node
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
-}
-
-/// Adds no flag.
-struct EndpointPrecedence {
-    /// `--endpoint` is on the command line, and `--endpoints` is not, so `XALOG_ENDPOINTS` does not apply.
-    prefers_endpoint: bool,
-}
-
-impl FromArgMatches for EndpointPrecedence {
-    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let is_explicit = |name| matches.value_source(name) == Some(ValueSource::CommandLine);
-        Ok(Self { prefers_endpoint: is_explicit("endpoint") && !is_explicit("endpoints") })
-    }
-
-    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
-        Self::from_arg_matches(matches).map(|updated| *self = updated)
-    }
-}
-
-impl Args for EndpointPrecedence {
-    fn augment_args(command: clap::Command) -> clap::Command {
-        command
-    }
-
-    fn augment_args_for_update(command: clap::Command) -> clap::Command {
-        command
-    }
 }
 
 pub fn get_metric(status: &NodeStatus, name: &str) -> f64 {
@@ -413,13 +385,15 @@ async fn refresh_unconfirmed_statuses(
 }
 
 pub async fn run(
-    Arguments { precedence, mut endpoints, waive_store, restored_cut, safe_to_stop, json, connection }: Arguments,
+    Arguments { explicit_flags, mut endpoints, waive_store, restored_cut, safe_to_stop, json, connection }: Arguments,
 ) -> anyhow::Result<()> {
     if safe_to_stop {
+        explicit_flags.refuse_flag("endpoints", "--safe-to-stop checks the one member at --endpoint")?;
         return check_safe_to_stop(&connection).await;
     }
     endpoints = split_endpoint_list(&endpoints);
-    if endpoints.is_empty() || precedence.prefers_endpoint {
+    if endpoints.is_empty() || (explicit_flags.contains("endpoint") && !explicit_flags.contains("endpoints"))
+    {
         endpoints = connection.endpoint.split(',').map(String::from).collect();
     }
     let options = connection.build_client_options()?;

@@ -133,6 +133,21 @@ async fn a_later_backup_copies_the_difference_and_follows_the_cleaner() {
 }
 
 #[tokio::test]
+async fn a_finished_restore_can_be_repeated_until_its_store_has_served() {
+    let mut fixture = Fixture::start();
+    try_put(&fixture.node.create_client(), "key", "value").await.unwrap();
+    fixture.back_up().assert_success();
+    for (name, flag) in [("rehearsal", "--rehearsal"), ("restored", "--accept-data-loss")] {
+        for _ in 0..2 {
+            fixture.restore(name, &[flag]).assert_success();
+        }
+        fixture.node.process.start().unwrap();
+        assert_eq!(fixture.node.run_command(&["get", "key"]).assert_success().trim_end(), "value");
+        fixture.restore(name, &[flag]).assert_failure(4, "holds a node's store");
+    }
+}
+
+#[tokio::test]
 async fn no_command_overwrites_data_that_its_source_lacks() {
     let mut fixture = Fixture::start();
     let client = fixture.node.create_client();

@@ -240,6 +240,41 @@ async fn a_command_with_another_stores_id_has_no_effect_on_a_follower() {
 }
 
 #[tokio::test]
+async fn a_flag_that_a_command_would_ignore_is_refused() {
+    let (node, directory) = (TestNode::start(), tempfile::tempdir().unwrap());
+    let (path, store_id) = (directory.path().join("output"), "07".repeat(16));
+    let (path_text, endpoints) =
+        (path.to_str().unwrap(), format!("--endpoints={}", node.process.get_endpoint()));
+    for arguments in [
+        &["backup", "--backup-directory", path_text][..],
+        &["export", path_text],
+        &["branches"],
+        &["recover"],
+        &["transaction", "1:01:01"],
+        &["top"],
+    ] {
+        let arguments = [arguments, &[&endpoints, "--store-id", &store_id]].concat();
+        run_xalog(&arguments).assert_failure(2, "--store-id does not apply");
+        assert!(!path.exists());
+    }
+    node.run_command(&["status", "--safe-to-stop", &endpoints])
+        .assert_failure(2, "--endpoints does not apply");
+    run_xalog(&["restore", "--plan=plan.json", "--backup-directory=backup", "--data-directory", path_text])
+        .assert_failure(2, "--backup-directory does not apply");
+    // A member's environment has the variable for `serve`.
+    let mut command = std::process::Command::new(EXECUTABLE);
+    assert!(
+        command
+            .args(["recover", &endpoints])
+            .env("XALOG_STORE_ID", store_id)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+}
+
+#[tokio::test]
 async fn a_member_that_waits_for_its_peer_checks_the_store_id() {
     let mut group = TestGroup::start_with(2, &[]).await;
     try_put(&group.create_client(), "key", "value").await.unwrap();

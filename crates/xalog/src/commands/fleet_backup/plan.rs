@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     fs,
-    io::Write,
     path::{self, Path, PathBuf},
     time::Duration,
 };
@@ -33,7 +32,7 @@ use crate::{
     },
     exit_status::ExitStatus,
     output::{escape_bytes, print_line, print_table},
-    private_files::build_private_file_options,
+    private_files::replace_private_file,
     restore_time::{RestoreTime, parse_restore_time},
 };
 
@@ -322,9 +321,7 @@ async fn write_plan(
     let url = if url.contains("://") { url } else { path::absolute(url)?.display().to_string() };
     let feed_positions = archive.list_feed_positions(&round, &restore_plan.cuts).await?;
     let manifest = build_manifest(url, &round, restore_plan, feed_positions, &findings);
-    let bytes = manifest.encode()?;
-    let file = build_private_file_options().create(true).truncate(true).open(&plan);
-    file.and_then(|mut file| file.write_all(&bytes)).with_context(|| format!("cannot write {plan:?}"))?;
+    replace_private_file(&plan, &manifest.encode()?).with_context(|| format!("cannot write {plan:?}"))?;
     print_plan(&manifest, &list_sources(&archive, &round))?;
     print_complete_time(&archive, &round).await
 }

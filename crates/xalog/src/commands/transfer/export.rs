@@ -79,6 +79,19 @@ fn decode_optional_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bo
 }
 
 impl Progress {
+    /// Returns why a run for `requested` and the stores of `clients` cannot continue this one.
+    fn find_mismatch(&self, requested: &Self, clients: &Stores<Vec<Client>>) -> Option<&'static str> {
+        if !self.stores.keys().eq(clients.keys()) {
+            Some("belongs to another store or fleet")
+        } else if (&self.prefix, self.is_last_committed) != (&requested.prefix, requested.is_last_committed) {
+            Some("was started with another --prefix or --last-committed")
+        } else if requested.is_in_key_order && !self.is_in_key_order {
+            Some("may have rows out of key order, so --connections 1 cannot resume it")
+        } else {
+            None
+        }
+    }
+
     fn sum_totals(&self) -> Totals {
         self.stores.values().fold(Totals::default(), |sum, store| Totals {
             row_count: sum.row_count + store.totals.row_count,
@@ -128,19 +141,10 @@ impl Export {
         };
         let problem = match saved {
             None => format!("exists without {:?}", self.progress_file.path),
-            Some(saved) if !saved.stores.keys().eq(self.clients.keys()) => {
-                "belongs to another store or fleet".into()
-            }
-            Some(saved)
-                if (&saved.prefix, saved.is_last_committed)
-                    != (&requested.prefix, requested.is_last_committed) =>
-            {
-                "was started with another --prefix or --last-committed".into()
-            }
-            Some(saved) if requested.is_in_key_order && !saved.is_in_key_order => {
-                "may have rows out of key order, so --connections 1 cannot resume it".into()
-            }
-            Some(_) => return Ok(()),
+            Some(saved) => match saved.find_mismatch(requested, &self.clients) {
+                Some(problem) => problem.into(),
+                None => return Ok(()),
+            },
         };
         let message = format!("{:?} {problem}; delete it or choose another name", output.partial_path);
         Err(ExitStatus::InvalidArgument.with_message(message))
@@ -284,28 +288,36 @@ impl Export {
 #[tokio::main]
 pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments) -> Result<()> {
     let (start_time, is_fleet) = (Instant::now(), transfer.connection.is_fleet());
-    if !is_fleet {
+    let progress_path =
+        if is_fleet { path.join("export.progress") } else { append_suffix(&path, ".partial.progress") };
+    if !is_fleet && !progress_path.exists() {
         check_path_unused(&path)?;
     }
     let clients = connect_stores(&transfer).await?;
-    let (paths, progress_path) = if is_fleet {
+    let paths = if is_fleet {
         OsFileSystem.create_directory(&path).with_context(|| format!("cannot create {path:?}"))?;
-        (
-            clients.keys().map(|store_id| get_store_path(&path, store_id)).collect(),
-            path.join("export.progress"),
-        )
+        clients.keys().map(|store_id| get_store_path(&path, store_id)).collect()
     } else {
-        (vec![path.clone()], append_suffix(&path, ".partial.progress"))
+        vec![path.clone()]
     };
     let (progress_file, saved_progress) =
         ProgressFile::open::<Progress>(&progress_path, MIN_PROGRESS_VERSION)?;
-    if is_fleet {
-        let is_complete = |saved: &&Progress| saved.stores.values().all(|store| store.parts.is_empty());
-        for (store_id, store) in saved_progress.iter().filter(is_complete).flat_map(|saved| &saved.stores) {
-            withdraw_file(&get_store_path(&path, store_id), store.totals.byte_count)?;
+    let prefix = prefix.unwrap_or_default().into_vec();
+    let mut progress = Progress {
+        prefix,
+        is_last_committed: last_committed,
+        stores: Stores::new(),
+        is_in_key_order: transfer.connections == 1,
+    };
+    if let Some(saved) = &saved_progress
+        && saved.stores.values().all(|store| store.parts.is_empty())
+        && saved.find_mismatch(&progress, &clients).is_none()
+    {
+        for (path, store) in paths.iter().zip(saved.stores.values()) {
+            withdraw_file(path, store.totals.byte_count)?;
         }
-        check_directory_unused(&path)?;
     }
+    if is_fleet { check_directory_unused(&path) } else { check_path_unused(&path) }?;
     let outputs = paths.iter().map(|path| OutputFile::open(path)).collect::<Result<_>>()?;
     let mut export = Export {
         clients,
@@ -315,13 +327,6 @@ pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments
         request_timeout: transfer.connection.connection.timeout,
     };
 
-    let prefix = prefix.unwrap_or_default().into_vec();
-    let mut progress = Progress {
-        prefix,
-        is_last_committed: last_committed,
-        stores: Stores::new(),
-        is_in_key_order: transfer.connections == 1,
-    };
     export.check_ownership(saved_progress.as_ref(), &progress)?;
     match saved_progress {
         Some(saved) if export.can_resume(&saved).await? => {

@@ -242,3 +242,29 @@ async fn changes_prints_the_position_of_a_quiet_prefix() {
     let arguments = ["changes", "--from", object["position"].as_str().unwrap(), "--limit=1", "--json"];
     assert_eq!(node.run_command(&arguments).parse_json()["changes"][0]["key"], "tariff/1");
 }
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn an_export_that_is_killed_after_it_has_named_its_file_can_be_repeated() {
+    let node = TestNode::start();
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    let [path, progress_path] = ["rows", "rows.partial.progress"].map(|name| get_path(&node, name));
+    let mut command = Command::new("strace");
+    command.args([
+        "--trace=/unlink",
+        "--inject=/unlink:error=EIO:signal=KILL",
+        "--trace-path",
+        &progress_path,
+    ]);
+    command.args([EXECUTABLE, "export", &path, "--endpoint", &node.process.get_endpoint()]);
+    assert_eq!(command.output().unwrap().status.code(), None);
+    let read_rows = || fs::read_to_string(&path).unwrap();
+    assert_eq!(read_rows().trim_end(), format_row("key", "value"));
+
+    node.run_command(&["export", &path, "--prefix=other"]).assert_failure(2, "it is complete");
+    assert!(Path::new(&path).exists());
+    node.run_command(&["export", &path]).assert_success();
+    assert_eq!(read_rows().trim_end(), format_row("key", "value"));
+    assert!(!Path::new(&progress_path).exists());
+    node.run_command(&["export", &path]).assert_failure(2, "it is complete");
+}

@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    process::Stdio,
+    os::unix::process::ExitStatusExt,
+    process::{Command, Stdio},
     time::{Duration, Instant},
 };
 
@@ -206,6 +207,20 @@ async fn a_failed_plan_names_the_earlier_one_that_remains() {
     archive
         .run_plan(time_ms - 3_600_000)
         .assert_failure(3, &format!("still has a plan for {}", format_time(time_ms)));
+}
+
+#[tokio::test]
+async fn a_plan_that_cannot_be_written_leaves_the_earlier_one_intact() {
+    let (_nodes, archive, _archiver) = start_archived_nodes().await;
+    archive.run_plan(archive.wait_for_restore_point().await.round.unix_time_ms).assert_success();
+    let plan = archive.read_plan();
+    let mut command = Command::new("prlimit");
+    command
+        .args(["--fsize=100", "--core=0", EXECUTABLE])
+        .args(archive.build_command("plan-restore").get_args());
+    let output = command.arg("--until=latest").arg(archive.get_plan_path()).output().unwrap();
+    assert_eq!(output.status.signal(), Some(rustix::process::Signal::XFSZ.as_raw()), "{output:?}");
+    assert_eq!(archive.read_plan(), plan);
 }
 
 #[tokio::test]

@@ -19,7 +19,10 @@ const EXTENSION: &str = "jsonl";
 
 pub fn check_path_unused(path: &Path) -> Result<()> {
     if path.symlink_metadata().is_ok() {
-        let message = format!("{path:?} exists; delete it or choose another name");
+        let message = format!(
+            "{path:?} exists; delete it or choose another name. If an interrupted export has written it, it is complete, \
+             because an incomplete file has the suffix .partial"
+        );
         return Err(ExitStatus::InvalidArgument.with_message(message));
     }
     Ok(())

@@ -29,6 +29,12 @@ _RECEIVE_BUFFER_SIZE = 1 << 16
 _RESET_ON_CLOSE = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
 # The first field of a TBSCertificate, in DER.
 _VERSION_1_FIELD, _VERSION_3_FIELD = bytes.fromhex("a003020100"), bytes.fromhex("a003020102")
+# By part of OpenSSL's message, which does not say that it also checks the trust anchor, unlike rustls.
+_VIOLATED_REQUIREMENTS = {
+    "invalid CA certificate": "each issuer needs basicConstraints=CA:TRUE, and keyCertSign in any keyUsage",
+    "certificate purpose": "each certificate needs serverAuth in any extendedKeyUsage",
+    "unhandled critical extension": "no certificate may have an unknown critical extension",
+}
 
 
 @dataclass(frozen=True)
@@ -187,5 +193,9 @@ class CertificateCheck:
                 self._next_start_time = time.monotonic() + _NEXT_ADDRESS_DELAY
 
     def _record_failure(self, ip_address: str, error: Exception) -> None:
-        self._failures.append(f"cannot connect to {ip_address} with TLS: {error}")
+        message = f"cannot connect to {ip_address} with TLS: {error}"
+        for cause, requirement in _VIOLATED_REQUIREMENTS.items():
+            if cause in str(error):
+                message += f": in the node's chain, including its authority in tls.ca, {requirement}"
+        self._failures.append(message)
         self._next_start_time = 0.0

@@ -172,6 +172,23 @@ class OneSyncCommitTest extends FleetFixture {
     }
 
     @Test
+    void readerKeepsItsLocksUntilTheWriterHasVoted() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        stopScans();
+        runWork(xid, (first, second) -> {
+            first.get(KEY);
+            second.put(KEY, VALUE);
+        });
+        proxies.get(1).setFault(RequestProxy::isVote, Fault.DELAY_REQUEST);
+        Future<?> commit = startCommit(xid);
+        waitUntil("the reader has voted", () ->
+                observers.get(0).getNode().getBranch(getOrderedXid(0)).getState() != BranchState.BRANCH_STATE_ACTIVE);
+        assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> commitPut(KEY, VALUE));
+        proxies.get(1).endFaults();
+        commit.get();
+    }
+
+    @Test
     void readerThatHasLostItsLocksPreventsTheCommit() throws Exception {
         useFleet(LONG_TIMEOUT);
         runWork(xid, (first, second) -> {

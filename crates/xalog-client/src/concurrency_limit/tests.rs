@@ -97,3 +97,24 @@ async fn stalled_attempts_keep_no_other_out() {
     assert!(permits.iter().all(Result::is_ok));
     assert_eq!(attempt.get_queue_position().elapsed(), 3 * LIMIT_DOUBLING_INTERVAL);
 }
+
+/// See journal/bugs/hot-key-delays-other-keys.md. A first attempt does not tell the limit which keys it will use.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bookings on other keys were refused")]
+async fn first_attempts_on_a_hot_key_cause_no_refusal_on_other_keys() {
+    let limit = &ConcurrencyLimit::default();
+    // 5,000 bookings a second, of which one in 50 lacks the hot key.
+    let is_refused_on_other_key = async |index: u32| {
+        sleep(Duration::from_micros(200) * index).await;
+        let has_hot_key = !index.is_multiple_of(50);
+        let Ok(permit) = limit.acquire_permit(&Attempt::new(Duration::from_secs(1))).await else {
+            return !has_hot_key;
+        };
+        sleep(Duration::from_millis(5)).await;
+        permit.finish_attempt(has_hot_key);
+        false
+    };
+    let results = join_all((0..10_000).map(is_refused_on_other_key)).await;
+    let refusal_count = results.into_iter().filter(|is_refused| *is_refused).count();
+    assert!(refusal_count == 0, "{refusal_count} of 200 bookings on other keys were refused");
+}

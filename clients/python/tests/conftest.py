@@ -92,6 +92,8 @@ class FaultProxy:
         self.handshake_delay = 0
         self.seconds_per_byte = 0
         self.reads_ahead = False
+        # Until this monotonic time, a connection is closed after 2 MiB.
+        self.limit_end_time = 0
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def accept_connections(self):
@@ -114,7 +116,12 @@ class FaultProxy:
         time.sleep(self.handshake_delay)
         with suppress(OSError), source:
             chunks = iter(lambda: source.recv(65536), b"")
+            byte_count = 0
             for data in read_ahead(chunks) if self.reads_ahead else chunks:
+                byte_count += len(data)
+                if byte_count > 2 << 20 and time.monotonic() < self.limit_end_time:
+                    target.shutdown(socket.SHUT_RDWR)
+                    return
                 if source not in self.discarded_sockets:
                     target.sendall(data)
                     time.sleep(self.seconds_per_byte * len(data))

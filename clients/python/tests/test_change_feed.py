@@ -2,6 +2,7 @@ import os
 import shutil
 import signal
 import threading
+import time
 
 import pytest
 from conftest import run_xalog, wait_until
@@ -185,6 +186,17 @@ def test_commit_whose_transfer_outlasts_the_timeouts_arrives_whole(client, proxy
 
     wait_until(has_read_commit)
     assert commits[0].changes == [RowChange(b"large", value)]
+
+
+def test_fragments_restart_the_request_timeout(client, proxy, connect):
+    value = os.urandom(5 << 20)
+    with client.subscribe() as feed:
+        position = feed.position
+    put_row(client, b"large", value)
+    proxy.limit_end_time = time.monotonic() + 15
+    with connect(proxy.endpoint, request_timeout=10).subscribe(position) as feed:
+        assert next(feed).changes == [RowChange(b"large", value)]
+    assert time.monotonic() >= proxy.limit_end_time
 
 
 def test_empty_response_does_not_hide_that_every_member_refuses(members, connect, monkeypatch):  # noqa: F811

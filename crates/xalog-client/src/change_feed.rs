@@ -32,6 +32,8 @@ pub struct ChangeFeed {
     /// These outlast a call, which may be cancelled, or return a response without progress.
     failures: FeedFailures,
     failure_time: Option<Instant>,
+    /// The request timeout starts at the first failure, and again at each one that follows a fragment.
+    timeout_start_time: Option<Instant>,
     commits: vec::IntoIter<CommittedBranch>,
     /// Precedes `commits`, unless that is empty.
     consumed_position: String,
@@ -82,6 +84,7 @@ impl ChangeFeed {
             subscription,
             failures,
             failure_time,
+            timeout_start_time: None,
             commits,
             consumed_position,
         };
@@ -127,7 +130,7 @@ impl ChangeFeed {
         // A refusal shows that records follow the position, so a response without progress does not serve the feed.
         if result.is_err() || !self.failures.has_refusal() || self.request.position != self.consumed_position
         {
-            (self.failures, self.failure_time) = Default::default();
+            (self.failures, self.failure_time, self.timeout_start_time) = Default::default();
         }
         result
     }
@@ -138,8 +141,9 @@ impl ChangeFeed {
             let subscription = self
                 .subscription
                 .get_or_insert_with(|| Subscription::new(&self.options, &address, self.request.clone()));
-            let response_timeout =
-                RESPONSE_TIMEOUT + self.failure_time.map_or(Duration::ZERO, |time| time.elapsed());
+            // Fragments do not reset this, because a link may deliver only some of them within a shorter timeout.
+            let failure_duration = self.failure_time.map_or(Duration::ZERO, |time| time.elapsed());
+            let response_timeout = RESPONSE_TIMEOUT + failure_duration.min(self.options.request_timeout);
             let status = match subscription.read_response(response_timeout).await {
                 Ok(SubscribeResponse { commits, position, member_addresses, store_id, .. }) => {
                     if !store_id.is_empty() {
@@ -152,6 +156,10 @@ impl ChangeFeed {
                 }
                 Err(status) => status,
             };
+            if subscription.has_fragments() {
+                self.timeout_start_time = None;
+            }
+            self.failure_time.get_or_insert_with(Instant::now);
             let error = decode_refusal(&status).unwrap_or_else(|| ClientError::NotSent {
                 endpoint: address.as_str().into(),
                 reason: describe_status(&status).into(),
@@ -167,7 +175,9 @@ impl ChangeFeed {
             {
                 return Err(refusal);
             }
-            if self.failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.request_timeout {
+            if self.timeout_start_time.get_or_insert_with(Instant::now).elapsed()
+                >= self.options.request_timeout
+            {
                 return Err(std::mem::take(&mut self.failures).into_timeout_error(&self.configured_addresses));
             }
             // Also after a follower's `NOT_LEADER`, because the leader may be unreachable.

@@ -80,6 +80,11 @@ impl Subscription {
         Ok(response)
     }
 
+    /// Whether part of the next response has arrived.
+    pub fn has_fragments(&self) -> bool {
+        !self.fragments.is_empty()
+    }
+
     /// Returns `None` for a fragment.
     fn assemble_response(
         &mut self,

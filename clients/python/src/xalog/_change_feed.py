@@ -84,6 +84,8 @@ class ChangeFeed:
             key_prefix=key_prefix,
             prefers_leader=len(self._configured_addresses) > 1,
         )
+        # The request timeout starts at the first failure, and again at each one that follows a fragment.
+        self._timeout_start_time: float | None = None
         self._reset_failures()
         self._consumed_position = ""
         self._commits: deque[feed_pb2.CommittedBranch] = deque()
@@ -175,6 +177,8 @@ class ChangeFeed:
             self._consumed_position = self._request.position
             self._commits, self._request.position = deque(response.commits), response.position
         except BaseException:
+            if (failed := self._subscription) and failed.has_fragments():
+                self._timeout_start_time = None
             # An interruption may have dropped a response, which a new subscription receives again.
             self._end_subscription()
             raise
@@ -214,6 +218,7 @@ class ChangeFeed:
     def _reset_failures(self) -> None:
         self._failures = FeedFailures(self._configured_addresses)
         self._failure_time: float | None = None
+        self._timeout_start_time = None
 
     def _receive_response(self) -> None:
         try:
@@ -232,7 +237,8 @@ class ChangeFeed:
             if self._connection.is_closed:
                 self._end_subscription()
                 raise decode_error(CLOSED_ERROR, self._address)
-            timeout = _RESPONSE_TIMEOUT + failure_duration
+            # Fragments do not reset this, because a link may deliver only some within a shorter timeout.
+            timeout = _RESPONSE_TIMEOUT + min(failure_duration, self._timeout)
             # Each fragment waits for the GIL on three threads, so a subscription requests fragments only
             # after a response timeout, or if such a timeout would exhaust the request timeout, which
             # starts at the first failure.
@@ -250,8 +256,9 @@ class ChangeFeed:
             self._address = self._find_next_address(failures)
             self._failure_time = self._failure_time or time.monotonic()
             failure_duration = time.monotonic() - self._failure_time
+            self._timeout_start_time = self._timeout_start_time or time.monotonic()
             if refusal := failures.find_final_refusal(self._reported_addresses):
                 raise refusal
-            if failure_duration >= self._timeout:
+            if time.monotonic() - self._timeout_start_time >= self._timeout:
                 raise failures.create_timeout_error()
             time.sleep(_RETRY_INTERVAL)

@@ -139,6 +139,10 @@ class Subscription:
             raise _create_timeout_error(timeout)
         return merged
 
+    def has_fragments(self) -> bool:
+        """Whether part of the next response has arrived."""
+        return bool(self._fragments)
+
     def close(self) -> None:
         self._credits.put(None)
         self._channel.close()

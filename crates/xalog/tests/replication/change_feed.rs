@@ -1,6 +1,10 @@
 //! The change feed of a real group, through the Rust client and the command line.
 
-use std::{collections::BTreeMap, fs, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    time::{Duration, Instant},
+};
 
 use futures::{TryStreamExt, stream};
 use serde_json::{Value, json};
@@ -17,7 +21,7 @@ use xalog_proto::{
 
 use crate::support::{
     LONG_TIMEOUT, TestNode, build_client_options,
-    delaying_proxy::{start_delaying_proxy, start_throttling_proxy},
+    delaying_proxy::{start_delaying_proxy, start_disconnecting_proxy, start_throttling_proxy},
     group::TestGroup,
     run_xalog, wait_until,
 };
@@ -509,6 +513,22 @@ async fn commit_whose_transfer_outlasts_the_timeouts_arrives_whole() {
     for (key, commit) in [("first", first_commit), ("second", poll_for_commit(&mut feed).await)] {
         assert!(commit.changes[0].key == key.as_bytes() && commit.changes[0].value() == value);
     }
+}
+
+#[tokio::test]
+async fn fragments_restart_the_request_timeout() {
+    let node = TestNode::start();
+    let client = node.create_client();
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let (position, _) = load_snapshot(&client).await;
+    let value = vec![1; 5 << 20];
+    commit_in_two_phases(&client, "large", vec![put("large", value.clone())]).await;
+    let options = ClientOptions { request_timeout: Duration::from_secs(10), ..build_client_options() };
+    let end_time = Instant::now() + options.request_timeout * 3 / 2;
+    let endpoint = start_disconnecting_proxy(node.process.get_endpoint(), end_time);
+    let mut feed = ChangeFeed::subscribe(&endpoint, options, Some(&position), "").await.unwrap();
+    assert!(feed.read_commit().await.unwrap().changes[0].value() == value);
+    assert!(Instant::now() >= end_time, "the proxy has closed no connection");
 }
 
 #[tokio::test]

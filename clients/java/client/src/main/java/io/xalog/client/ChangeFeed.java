@@ -6,6 +6,7 @@ import io.xalog.v1.SubscribeRequest;
 import io.xalog.v1.SubscribeResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
@@ -45,6 +46,8 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     /** These outlast a read that returns a response without progress. */
     private FeedFailures failures;
     private Long failureNanos;
+    /** The request timeout starts at the first failure, and again at each one that follows a fragment. */
+    private long timeoutStartNanos;
     private volatile Subscription subscription;
     private volatile boolean isClosed;
 
@@ -208,11 +211,17 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
 
     private void readFromAnyMember() throws InterruptedException {
         Duration failureDuration = Duration.ofNanos(failureNanos == null ? 0 : System.nanoTime() - failureNanos);
+        Duration requestTimeout = client.getNode().getRequestTimeout();
         while (isOpen()) {
             try {
-                readFromMember(RESPONSE_TIMEOUT.plus(failureDuration));
+                // Fragments do not reset this, because a link may deliver only some of them within a shorter timeout.
+                readFromMember(RESPONSE_TIMEOUT.plus(Collections.min(List.of(failureDuration, requestTimeout))));
                 return;
             } catch (XalogException failure) {
+                Subscription failedSubscription = subscription;
+                if (failureNanos == null || failedSubscription != null && failedSubscription.hasFragments()) {
+                    timeoutStartNanos = System.nanoTime();
+                }
                 endSubscription();
                 failures.recordFailure(address, failure);
                 recordMembers(failure.getError().getMembers().getVoterAddressesList());
@@ -220,7 +229,8 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
                 failureNanos = failureNanos == null ? System.nanoTime() : failureNanos;
                 failureDuration = Duration.ofNanos(System.nanoTime() - failureNanos);
                 Optional<XalogException> refusal = failures.findFinalRefusal(reportedAddresses);
-                if (refusal.isPresent() || failureDuration.compareTo(client.getNode().getRequestTimeout()) >= 0) {
+                Duration stallDuration = Duration.ofNanos(System.nanoTime() - timeoutStartNanos);
+                if (refusal.isPresent() || stallDuration.compareTo(requestTimeout) >= 0) {
                     throw refusal.orElseGet(failures::createTimeoutException);
                 }
                 Thread.sleep(RETRY_INTERVAL_MILLIS);

@@ -106,6 +106,11 @@ final class Subscription extends ClientCall.Listener<SubscribeResponse> {
         return response;
     }
 
+    /** Whether part of the next response has arrived. */
+    boolean hasFragments() {
+        return !fragments.isEmpty();
+    }
+
     private static long measureBytes(SubscribeResponse response) {
         return response.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
     }

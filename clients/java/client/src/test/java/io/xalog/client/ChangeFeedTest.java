@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.Test;
@@ -157,6 +158,21 @@ class ChangeFeedTest extends NodeFixture {
                 return false;
             }
         });
+    }
+
+    @Test
+    void fragmentsRestartTheRequestTimeout() throws Exception {
+        byte[] value = new byte[5 << 20];
+        String position = closeAfterTest(client.subscribe()).getPosition();
+        commitPut(KEY, value);
+        FaultProxy proxy = closeAfterTest(new FaultProxy(node.getEndpoint()));
+        proxy.setByteLimit(2 << 20);
+        XalogClient consumer =
+                closeAfterTest(configureClient(proxy.getEndpoint()).setRequestTimeout(Duration.ofSeconds(10)).build());
+        CompletableFuture.delayedExecutor(15, TimeUnit.SECONDS, Runnable::run)
+                .execute(() -> proxy.setByteLimit(Long.MAX_VALUE));
+        ChangeFeed feed = closeAfterTest(consumer.subscribe(position, KEY));
+        assertArrayEquals(value, feed.next().getChanges(0).getValue().toByteArray());
     }
 
     @Test

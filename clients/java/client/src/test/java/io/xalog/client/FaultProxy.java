@@ -29,7 +29,9 @@ final class FaultProxy implements AutoCloseable {
             byte[] buffer = new byte[1 << 16];
             try (source; destination) {
                 InputStream input = readsAhead ? readAhead() : source.getInputStream();
-                for (int size = 0; size >= 0; size = input.read(buffer)) {
+                long remainingBytes = byteLimit;
+                for (int size = 0; size >= 0 && size <= remainingBytes; size = input.read(buffer)) {
+                    remainingBytes -= size;
                     if (!discardsBytes) {
                         destination.getOutputStream().write(buffer, 0, size);
                         LockSupport.parkNanos(nanosPerByte * size);
@@ -64,6 +66,7 @@ final class FaultProxy implements AutoCloseable {
     private volatile boolean refusesConnections;
     private volatile long nanosPerByte;
     private volatile boolean readsAhead;
+    private volatile long byteLimit = Long.MAX_VALUE;
 
     FaultProxy(String nodeEndpoint) throws IOException {
         int nodePort = Integer.parseInt(nodeEndpoint.split(":")[1]);
@@ -113,6 +116,11 @@ final class FaultProxy implements AutoCloseable {
     /** Later connections buffer 16 MiB in each direction. */
     void enableReadAhead() {
         readsAhead = true;
+    }
+
+    /** Later connections are closed after this many bytes in one direction. */
+    void setByteLimit(long byteCount) {
+        byteLimit = byteCount;
     }
 
     void setRefusesConnections(boolean isRefusing) {

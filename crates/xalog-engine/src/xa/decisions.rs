@@ -127,6 +127,7 @@ impl Node {
         writes.push(LockedKey { key, access: Access::Put { length: value.len() as u32, replaced: None } });
         let update = Update {
             decision,
+            active_owner: None,
             writes,
             values: vec![&value],
             large_payload: None,
@@ -214,7 +215,7 @@ impl Node {
             BranchLookup::Unknown => {
                 self.space.admit_unknown_rollback(&self.log, condition)?;
                 let decision = self.create_decision(&id, Outcome::RolledBackUnknown, None);
-                Ok(((self.get_writer().log_decision(shard, decision), false), true))
+                Ok(((self.get_writer().log_decision(shard, decision, None), false), true))
             }
             BranchLookup::Decided { outcome, sequence, is_heuristic }
                 if outcome.to_state() == BranchState::RolledBack =>

@@ -455,6 +455,7 @@ impl Node {
         let keys = workspace.list_locked_keys(std::iter::empty());
         let update = Update {
             decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),
+            active_owner: branch.get_subject(),
             writes: keys.filter(|locked| locked.access.get_stored_row().is_some()).collect(),
             values: workspace.list_values(),
             large_payload,
@@ -474,8 +475,8 @@ impl Node {
 
     /// Ends an active branch without applying its writes. Returns the sequence number of its outcome.
     pub fn finish_active(&self, shard: &mut BranchShard, branch: &ActiveBranch, outcome: Outcome) -> u64 {
-        // The outcome takes its owner from the branch in `shard`.
-        let sequence = self.get_writer().log_decision(shard, self.create_decision(&branch.id, outcome, None));
+        let decision = self.create_decision(&branch.id, outcome, None);
+        let sequence = self.get_writer().log_decision(shard, decision, branch.get_subject());
         shard.active.remove(&branch.id);
         branch.workspace.lock().release(&branch.id, &self.locks, &self.admission);
         sequence

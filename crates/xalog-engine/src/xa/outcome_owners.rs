@@ -96,12 +96,13 @@ impl OutcomeOwners {
         Some(self.0.read().expect("a panic aborts the process").rows.get(&owner_number)?.subject.clone())
     }
 
-    /// Returns the number for `decision`, whose branch is still in `shard`, or 0 if it gets none.
+    /// Returns the number for `decision`, or 0 if it gets none. A branch that has voted is still in `shard`.
     pub(super) fn assign_number(
         &self,
         writer: RecordWriter,
         shard: &mut BranchShard,
         decision: &Decision,
+        active_owner: Option<&Arc<Subject>>,
     ) -> u32 {
         let Decision { id, time_unix_s, .. } = decision;
         if get_series(id).is_some() {
@@ -109,9 +110,7 @@ impl OutcomeOwners {
         }
         let owner = match shard.prepared.get(id) {
             Some(branch) => branch.vote.owner.as_ref(),
-            None => {
-                shard.active.get(id).and_then(|branch| Some(branch.owner.as_ref()?.get_labeled_subject()))
-            }
+            None => active_owner,
         };
         let Some(owner) = owner.filter(|_| writer.log.get_active_format() >= MIN_LABEL_FORMAT) else {
             return 0;

@@ -146,8 +146,8 @@ impl Node {
         self.finish_active(shard, branch, Outcome::Renamed);
         let vote = log_vote(target.shard.as_deref_mut().unwrap_or(shard), &renamed_branch);
         if vote.is_err() {
-            self.get_writer()
-                .log_decision(shard, self.create_decision(&branch.id, Outcome::RolledBack, None));
+            let decision = self.create_decision(&branch.id, Outcome::RolledBack, None);
+            self.get_writer().log_decision(shard, decision, branch.get_subject());
         }
         vote
     }

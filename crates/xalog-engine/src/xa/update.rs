@@ -1,6 +1,9 @@
 //! Appends and applies an update record: a decision, writes, or both.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
+use xalog_access::Subject;
 use xalog_log::{Appended, LargePayload, Log, RecordBuffer, SyncMode};
 use xalog_platform::file_system::ReadMode;
 
@@ -25,6 +28,8 @@ use crate::{
 #[derive(Default)]
 pub struct Update<'a> {
     pub decision: Option<Decision>,
+    /// The owner of the branch that `decision` ends, unless that has voted.
+    pub active_owner: Option<&'a Arc<Subject>>,
     pub writes: Vec<LockedKey>,
     /// One for each put in `writes`.
     pub values: Vec<&'a [u8]>,
@@ -79,9 +84,11 @@ pub struct RecordWriter<'a> {
 impl RecordWriter<'_> {
     /// Returns the sequence number of the record.
     pub fn log_update(&self, shard: &mut BranchShard, update: Update<'_>) -> u64 {
-        let Update { mut decision, mut writes, values, large_payload, increments, sync_mode } = update;
+        let Update { mut decision, active_owner, mut writes, values, large_payload, increments, sync_mode } =
+            update;
         if let Some(decision) = &mut decision {
-            decision.owner_number = self.xid_claims.outcome_owners.assign_number(*self, shard, decision);
+            decision.owner_number =
+                self.xid_claims.outcome_owners.assign_number(*self, shard, decision, active_owner);
         }
         for LockedKey { key, access } in writes.iter_mut().take_while(|write| write.key[0] != ROW_SPACE) {
             if let Access::Delete { replaced: replaced @ None } = access {
@@ -147,8 +154,13 @@ impl RecordWriter<'_> {
     }
 
     /// `decision` commits no increment.
-    pub fn log_decision(&self, shard: &mut BranchShard, decision: Decision) -> u64 {
-        self.log_update(shard, Update { decision: Some(decision), ..Update::default() })
+    pub fn log_decision(
+        &self,
+        shard: &mut BranchShard,
+        decision: Decision,
+        active_owner: Option<&Arc<Subject>>,
+    ) -> u64 {
+        self.log_update(shard, Update { decision: Some(decision), active_owner, ..Update::default() })
     }
 
     /// The decision is ordered in the log but not synced yet. Releasing now takes one sync out of

@@ -530,6 +530,39 @@ async fn another_application_cannot_read_an_outcome_outside_a_series() {
     assert!(result.is_err(), "another application has read the outcome");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_or_read_only_vote_under_a_new_xid_keeps_the_owner_of_both_outcomes() {
+    for is_read_only in [false, true] {
+        let (fleet, xid) = (Fleet::<2>::start_nodes(), create_xid("manager"));
+        let [[billing, foreign_reader], [_, inventory]] =
+            ["billing", "inventory"].map(|name| fleet.connect_clients(name));
+        prepare_xid(&billing, &xid, operation::put("billing/1", ""), &[]).await;
+        let operation =
+            if is_read_only { operation::get("inventory/1") } else { operation::put("inventory/1", "") };
+        let response =
+            inventory.execute(create_execute("old", vec![operation], Completion::Unspecified)).await;
+        if !is_read_only {
+            // The vote is then refused after the branch has taken the new XID.
+            let rules = RULES.replace("inventory/", "stock/");
+            fleet.deployment.replace_rules(&[&fleet.nodes[1].process], &rules).await;
+        }
+        let vote = inventory.prepare(PrepareRequest {
+            xid: Some(create_xid("old")),
+            new_xid: Some(xid.clone().into()),
+            branch_token: response.unwrap().branch_token,
+            ..Default::default()
+        });
+        assert_eq!(vote.await.is_ok(), is_read_only);
+        let expected_state = if is_read_only { BranchState::ReadOnly } else { BranchState::RolledBack };
+        assert_eq!(get_state(&inventory, &xid).await, expected_state);
+        let advice = fleet.inspect_transaction(&xid);
+        assert!(advice.contains("not proven"), "{advice}");
+        for xid in [xid, create_xid("old")] {
+            assert_denied(foreign_reader.get_branch(GetBranchRequest { xid: Some(xid) }).await);
+        }
+    }
+}
+
 /// An open bug: see `journal/bugs/metadata-crosses-applications.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "another application has seen the XID")]

@@ -281,26 +281,7 @@ def test_wildcard_matches_a_host_name_with_an_underscore(
             read_from_node(*names, common_name="node_1.fleet.test")
 
 
-@pytest.mark.parametrize(
-    ("start_day", "has_own_authority"),
-    [
-        (-2, False),
-        (1, False),
-        pytest.param(
-            1,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=xalog.UnavailableError,
-                reason="journal/bugs/python-refuses-future-extra-certificate.md",
-            ),
-        ),
-    ],
-)
-def test_invalid_certificate_that_the_path_does_not_need_prevents_no_connection(
-    start_day, has_own_authority, start_node, connect, authority, files, tmp_path
-):
-    authority = trustme.CA() if has_own_authority else authority
+def start_cross_signed_node(start_node, authority, tmp_path, start_day):
     node_files = write_tls_files(tmp_path / "node", authority)
     root, now = x509.load_pem_x509_certificate(authority.cert_pem.bytes()), datetime.now(timezone.utc)
     other_root = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "other root")])
@@ -317,9 +298,38 @@ def test_invalid_certificate_that_the_path_does_not_need_prevents_no_connection(
     with node_files.certificate.open("ab") as chain:
         chain.write(cross_certificate.public_bytes(serialization.Encoding.PEM))
     node = start_node(
-        "--tls-certificate", node_files.certificate, "--tls-key", node_files.key, "--tls-ca", files.ca
+        "--tls-certificate", node_files.certificate, "--tls-key", node_files.key, "--tls-ca", node_files.ca
     )
-    assert connect(node.endpoint, tls=replace(files, ca=node_files.ca)).get(b"a") is None
+    return node, cross_certificate
+
+
+@pytest.mark.parametrize(
+    "start_day",
+    [
+        -2,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=xalog.UnavailableError,
+                reason="journal/bugs/python-refuses-future-extra-certificate.md",
+            ),
+        ),
+    ],
+)
+def test_invalid_certificate_that_the_path_does_not_need_prevents_no_connection(
+    start_day, start_node, connect, authority, files, tmp_path
+):
+    node, _ = start_cross_signed_node(start_node, authority, tmp_path, start_day)
+    assert connect(node.endpoint, tls=files).get(b"a") is None
+
+
+def test_node_sends_an_authority_that_is_not_yet_valid_by_its_clock(start_node, authority, files, tmp_path):
+    # The node's clock may be slow, and its own CA file does not show which authorities its clients need.
+    node, cross_certificate = start_cross_signed_node(start_node, authority, tmp_path, start_day=1)
+    options = ["-showcerts", "-connect", node.endpoint, "-cert", files.certificate, "-key", files.key]
+    output = subprocess.run(["openssl", "s_client", *options], input=b"", capture_output=True, check=False)
+    assert cross_certificate.public_bytes(serialization.Encoding.PEM) in output.stdout
 
 
 @pytest.mark.parametrize(

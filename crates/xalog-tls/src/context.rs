@@ -175,10 +175,7 @@ impl Credentials {
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")
             .with_client_cert_verifier(authorities.client_verifier.clone())
-            .with_cert_resolver(Arc::new(ServerChain {
-                key: certified_key,
-                authorities: authorities.clone(),
-            }));
+            .with_cert_resolver(Arc::new(ServerChain(certified_key)));
         server.alpn_protocols = vec![ALPN_HTTP2.into()];
         // A resumed session skips verification, and so would outlive the client's certificate.
         server.session_storage = Arc::new(NoServerSessionStorage {});

@@ -185,4 +185,18 @@ mod tests {
         assert_eq!(list_evicted_indexes([0, 1, 600_000, 600_000], 159).await, [0; 0]);
         assert_eq!(list_evicted_indexes([1, 0, 1, 1], 160).await, [1]);
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_oldest_page_is_protected_even_if_it_takes_the_whole_budget() {
+        let budget = LargePageBudget::default();
+        let reserve_page =
+            || budget.reserve_page(LARGE_PAGE_BUDGET_BYTES, &CloseSignal::new(([127, 0, 0, 1], 1).into()));
+        let reservation = reserve_page().unwrap().unwrap();
+        for (seconds, expects_eviction) in [(12, false), (159, false), (160, true)] {
+            reservation.record_progress(CHUNK_BYTES);
+            sleep(Duration::from_secs(seconds)).await;
+            assert!(reserve_page().is_err());
+            assert_eq!(reservation.close_signal.is_closed(), expects_eviction);
+        }
+    }
 }

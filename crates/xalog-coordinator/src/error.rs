@@ -62,6 +62,9 @@ impl fmt::Display for OutcomeConflict {
     }
 }
 
+/// Starts the message of an `OutcomeUnknown` for which [`TransactionError::is_xid_committed`] is true.
+pub(crate) const COMMITTED_XID_PREFIX: &str = "the stores have committed";
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum TransactionError {
     /// A request failed. The transaction is rolled back.
@@ -114,6 +117,13 @@ impl TransactionError {
 
     pub fn is_committed(&self) -> bool {
         matches!(self, Self::ResultsLost { .. })
+    }
+
+    /// Whether this process or a copy from its memory image has committed the transaction's XID. In a process that
+    /// is never copied, it proves the commit even of an `OutcomeUnknown`.
+    pub fn is_xid_committed(&self) -> bool {
+        self.is_committed()
+            || matches!(self, Self::OutcomeUnknown(message) if message.starts_with(COMMITTED_XID_PREFIX))
     }
 
     pub fn is_outcome_unknown(&self) -> bool {

@@ -17,6 +17,7 @@ use xalog_proto::{
 use crate::{
     Coordinator, Decision, TransactionError,
     branch_handle::{BranchHandle, BranchStatus},
+    error::COMMITTED_XID_PREFIX,
     id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_marked_context},
     messages::{
         build_conditional_commit, build_decision_request, create_unexpected_response_error, send_probe,
@@ -147,6 +148,14 @@ impl BranchSet {
 
     pub fn get_stream(&self, handle_index: usize) -> &Stream {
         self.get_store(handle_index).get_stream(self.id)
+    }
+
+    /// How long to ask for the outcome after a request that may have committed has failed. A retried transaction
+    /// outlasts a slow node or a failover, so neither may make its outcome unknown.
+    pub fn get_outcome_timeout(&self) -> Duration {
+        let options = &self.coordinator.get_shared().options;
+        let retried_timeout = options.retry_timeout.max(options.request_timeout);
+        options.delivery_timeout.max(retried_timeout * u32::from(self.admission.is_retried()))
     }
 
     fn send_request(&mut self, handle_index: usize, request: &Request) {
@@ -487,8 +496,8 @@ impl BranchSet {
                     }
                     if request.starts_branch {
                         return Err(TransactionError::OutcomeUnknown(format!(
-                            "{} is committed, but the vote on node {node_index} may be that of a copy of this \
-                             process, because its request failed with: {error}",
+                            "{COMMITTED_XID_PREFIX} {}, but the vote on node {node_index} may be that of a copy of \
+                             this process, because its request failed with: {error}",
                             self.coordinator.get_id().encode_xid(self.id)
                         )));
                     }

@@ -144,11 +144,7 @@ impl BranchSet {
         let (shared, start_time) = (coordinator.get_shared(), Instant::now());
         let decision = transaction.roll_back_as_owner(shared);
         self.admission.release_keys(shared);
-        // A retried transaction stops waiting for a slow node early, which must not make its outcome unknown.
-        let retried_timeout = shared.options.retry_timeout.max(shared.options.request_timeout);
-        let rollback_timeout =
-            shared.options.delivery_timeout.max(retried_timeout * u32::from(self.admission.is_retried()));
-        let Ok(Some(decision)) = timeout(rollback_timeout, decision).await else {
+        let Ok(Some(decision)) = timeout(self.get_outcome_timeout(), decision).await else {
             let xid = &transaction.xid;
             return Err(TransactionError::OutcomeUnknown(format!(
                 "no participant of {xid} has confirmed its rollback after: {error}"

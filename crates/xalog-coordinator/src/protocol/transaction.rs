@@ -271,7 +271,7 @@ async fn settle_one_phase_commit(
             }
         }
     };
-    let is_committed = timeout(shared.options.delivery_timeout, query_outcome).await.ok().flatten();
+    let is_committed = timeout(branch_set.get_outcome_timeout(), query_outcome).await.ok().flatten();
     is_committed
         .ok_or_else(|| TransactionError::OutcomeUnknown(format!("the one-phase commit failed: {cause}")))
 }

@@ -102,7 +102,9 @@ async fn owner_that_lost_a_vote_reports_the_commit_of_a_survivor_only_if_it_has_
         cluster.nodes[1].proxy.set_flow(Flow::Closed);
         match booking.await.unwrap() {
             Ok((delivery, _)) => assert_eq!((is_started, delivery), (true, Delivery::Complete)),
-            Err(error) => assert!(!is_started && error.is_outcome_unknown(), "{error}"),
+            Err(error) => {
+                assert!(!is_started && error.is_outcome_unknown() && error.is_xid_committed(), "{error}")
+            }
         }
         let report = owner.recover(TIMEOUT).await;
         assert!(report.is_complete() && report.conflicts.is_empty(), "{report:?}");

@@ -84,6 +84,10 @@ impl Proxy {
         Self { endpoint, state, _tasks: tasks }
     }
 
+    pub fn get_target(&self) -> Option<SocketAddr> {
+        self.state.lock().target
+    }
+
     /// Closes the open connections. With `None`, new ones are closed at once.
     pub fn set_target(&self, target: Option<SocketAddr>) {
         let mut state = self.state.lock();

@@ -24,16 +24,46 @@ async fn one_phase_commit_whose_outcome_a_successor_has_released_is_not_reported
 
     node.proxy.set_flow(Flow::Closed);
     let error = commit.await.unwrap().unwrap_err();
-    assert!(error.is_outcome_unknown(), "{error}");
+    assert!(error.is_outcome_unknown() && !error.is_xid_committed(), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retried_one_phase_commit_learns_its_outcome_after_an_outage_beyond_the_delivery_timeout() {
+    let cluster = Cluster::start(1).await;
+    let (coordinator, node) = (cluster.open_with(build_short_delivery_options()).await, &cluster.nodes[0]);
+    let mut transaction = begin_retried(&coordinator).await;
+    transaction.execute(0, Vec::new()).await.unwrap();
+    node.proxy.set_flow(Flow::ResponsesHeld);
+    let xid = transaction.get_xid();
+    let commit = tokio::spawn(transaction.commit_one_phase(build_puts([0], "k").remove(0)));
+    cluster.wait_for_states(&xid, &[Committed]).await;
+    let target = node.proxy.get_target();
+    node.proxy.set_target(None);
+    tokio::time::sleep(5 * SHORT_WAIT).await;
+    node.proxy.set_target(target);
+    commit.await.unwrap().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn proven_commit_is_reported_as_one_although_a_response_is_lost() {
+    check_proven_commit(true).await;
+}
+
+/// See `journal/bugs/k60-proven-commit-reported-unknown.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the outcome is unknown: the stores have committed")]
+async fn proven_commit_is_reported_as_one_although_the_first_response_is_lost() {
+    check_proven_commit(false).await;
+}
+
+async fn check_proven_commit(is_started: bool) {
     for has_value in [false, true] {
         let cluster = Cluster::start(2).await;
         let owner = cluster.open_coordinator().await;
         let mut transaction = owner.begin();
-        transaction.execute(1, Vec::new()).await.unwrap();
+        if is_started {
+            transaction.execute(1, Vec::new()).await.unwrap();
+        }
         cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
         let xid = transaction.get_xid();
         let mut branches = build_puts(0..2, "k");

@@ -107,6 +107,18 @@ async fn retry_rolls_back_beside_another_silent_node() {
     assert!(does_retry_roll_back(2).await);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_call_of_a_retry_rolls_back_beside_another_silent_node() {
+    // Node 0 is a participant, and so runs first. Node 2 is none.
+    for failed_node_index in [0, 2] {
+        let cluster = Cluster::start(3).await;
+        let mut retry = begin_retry(&cluster.open_coordinator().await, failed_node_index).await;
+        cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+        let error = retry.execute_branches(build_puts(0..2, "key")).await.unwrap_err();
+        assert!(is_unresponsive_node(&error), "{error}");
+    }
+}
+
 /// See `journal/bugs/retry-keeps-locks-beside-silent-node.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the retry kept its locks")]

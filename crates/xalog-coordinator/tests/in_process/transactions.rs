@@ -207,6 +207,29 @@ async fn lost_one_phase_response_is_settled_by_asking_the_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_phase_commit_is_rolled_back_if_the_start_of_its_branch_is_unanswered() {
+    for (flow, state_before_cut) in [(Flow::ResponsesHeld, Active), (Flow::RequestsHeld, Unspecified)] {
+        let cluster = Cluster::start(1).await;
+        let coordinator = cluster.open_coordinator().await;
+        assert!(coordinator.recover(TIMEOUT).await.is_complete());
+        cluster.nodes[0].proxy.set_flow(flow);
+        let transaction = coordinator.begin();
+        let xid = transaction.get_xid();
+        let cut_connection = async {
+            tokio::time::sleep(SHORT_WAIT).await;
+            cluster.wait_for_states(&xid, &[state_before_cut]).await;
+            cluster.nodes[0].proxy.set_flow(Flow::Closed);
+        };
+        let (result, ()) =
+            tokio::join!(transaction.commit_one_phase(build_puts([0], "k").remove(0)), cut_connection);
+        let error = result.unwrap_err();
+        assert!(error.is_rolled_back() && error.is_retryable(), "{error}");
+        wait_until(async || cluster.list_states(&xid).await != [Active]).await;
+        assert_eq!(cluster.list_presence("k").await, [false]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn closed_coordinator_decides_nothing() {
     let cluster = Cluster::start(2).await;
     let coordinator = cluster.open_coordinator().await;

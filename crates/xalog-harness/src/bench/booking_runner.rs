@@ -63,7 +63,8 @@ async fn attempt_booking(
     } else {
         match transaction.execute_and_decide(last_branches).await {
             Ok((decided, results)) => (Instant::now(), decided.deliver().await?, results),
-            Err(error) if error.is_committed() => (Instant::now(), Delivery::Pending, Vec::new()),
+            // The load generator is never copied, and the audit checks each commit's rows.
+            Err(error) if error.is_xid_committed() => (Instant::now(), Delivery::Pending, Vec::new()),
             Err(error) => return Err(error),
         }
     };

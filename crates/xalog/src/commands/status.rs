@@ -6,6 +6,7 @@ use clap::Args;
 use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address, split_endpoint};
+use xalog_log::format::MIN_ACTIVE_FORMAT;
 use xalog_proto::{NodeState, NodeStatus, RestorePhase};
 
 use super::{fleet_backup::check_restored_cuts, members::require_one_address};
@@ -31,7 +32,7 @@ pub struct Arguments {
     #[arg(long, value_name = "HEX", value_delimiter = ',', value_parser = parse_store_id)]
     waive_store: Vec<[u8; 16]>,
     /// Exit with 0 only if the stores serve this cut, which `restore` prints, and have not voted since
-    #[arg(long, value_name = "CUT", conflicts_with = "safe_to_stop")]
+    #[arg(long, value_name = "CUT", value_parser = parse_cut_name, conflicts_with = "safe_to_stop")]
     restored_cut: Option<String>,
     /// Exit with 0 only if the group would keep serving without the one member at --endpoint
     #[arg(long, conflicts_with_all = ["json", "waive_store"])]
@@ -41,6 +42,15 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+/// The timeline of an accepted loss has an empty cut name, which an unset variable must not match.
+fn parse_cut_name(text: &str) -> Result<String, &'static str> {
+    let is_checksum = |checksum: &str| checksum.len() == 8 && hex::decode(checksum).is_ok();
+    match text.split_once('/') {
+        Some((time, checksum)) if !time.is_empty() && is_checksum(checksum) => Ok(text.into()),
+        _ => Err("expected TIME/CHECKSUM, as `xalog restore` prints it"),
+    }
 }
 
 pub fn get_metric(status: &NodeStatus, name: &str) -> f64 {
@@ -212,17 +222,31 @@ fn check_member_timelines(nodes: &[(&str, &NodeStatus)]) -> anyhow::Result<()> {
 
 /// Detects an ignored restore whose members are down, which [`check_member_timelines`] cannot. The fleet check compares
 /// the cut's other stores. A store that has voted may serve an earlier restore of the same cut.
-fn check_expected_cut(nodes: &[(&str, &NodeStatus)], cut_id: &str) -> anyhow::Result<()> {
-    let timelines = nodes.iter().filter_map(|(endpoint, status)| Some((endpoint, status.timeline.as_ref()?)));
-    let stores = Vec::from_iter(
-        timelines.filter(|(_, status)| status.ancestry.last().is_some_and(|own| own.cut_id == cut_id)),
-    );
-    let reason = match stores.iter().find(|(_, status)| status.phase() == RestorePhase::Voted) {
-        Some((endpoint, _)) => {
+///
+/// `unreachable_address` is a listed member that has not answered.
+fn check_expected_cut(
+    nodes: &[(&str, &NodeStatus)],
+    unreachable_address: Option<&str>,
+    cut_id: &str,
+) -> anyhow::Result<()> {
+    let stores = Vec::from_iter(nodes.iter().filter_map(|(endpoint, status)| {
+        let timeline = status.timeline.as_ref()?;
+        (timeline.ancestry.last()?.cut_id == cut_id).then_some((endpoint, timeline.phase(), status))
+    }));
+    // A node of release 0.3.0, which may have led such a store, commits in one phase without recording a vote.
+    let may_hide_commit =
+        stores.iter().any(|(.., status)| get_metric(status, "active_format") <= f64::from(MIN_ACTIVE_FORMAT));
+    let voted_store = stores.iter().find(|(_, phase, _)| *phase == RestorePhase::Voted);
+    let reason = match (voted_store, unreachable_address.filter(|_| may_hide_commit)) {
+        (Some((endpoint, ..)), _) => {
             format!("{endpoint} has voted since a restore of it, which may be an earlier one")
         }
-        None if stores.is_empty() => "no listed store serves it".into(),
-        None => return Ok(()),
+        (None, Some(address)) => format!(
+            "{address} does not answer, and may have a later restore of it, which a store before `xalog finalize-upgrade` \
+             cannot exclude. Omit that address only if it was not restored"
+        ),
+        (None, None) if stores.is_empty() => "no listed store serves it".into(),
+        (None, None) => return Ok(()),
     };
     Err(ExitStatus::Refused.with_message(format!(
         "--restored-cut {cut_id}: {reason}; start each group's restored member, and the others on empty directories, \
@@ -431,7 +455,13 @@ pub async fn run(
     let check = async {
         check_unique_stores(&endpoints, &results)?;
         check_member_timelines(&nodes)?;
-        restored_cut.as_ref().map_or(Ok(()), |cut_id| check_expected_cut(&nodes, cut_id))?;
+        if let Some(cut_id) = &restored_cut {
+            let unreachable_address = endpoints
+                .iter()
+                .zip(&results)
+                .find_map(|(address, result)| result.is_err().then(|| address.trim()));
+            check_expected_cut(&nodes, unreachable_address, cut_id)?;
+        }
         check_restored_cuts(nodes.into_iter(), unchecked_endpoint, &waive_store, &options).await
     }
     .await;

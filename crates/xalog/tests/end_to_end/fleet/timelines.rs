@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use xalog_client::AdminClient;
+use xalog_log::{MANIFEST_FILE_NAME, Manifest, metadata_file};
 use xalog_proto::{
     Completion, ErrorCode, GetStoreInfoRequest, KnownTimeline, RecordTimelinesRequest, RestorePhase,
     TimelineStatus,
@@ -815,6 +816,13 @@ async fn status_fails_while_a_group_serves_without_the_restore_of_one_member() {
     run_xalog(&["resolve", &directory_flag, &loss_flag]).assert_failure(4, "which its unreachable member");
 }
 
+/// Returns the `--restored-cut` of a restore with `flags`.
+fn read_cut_flag(group: &TestGroup, flags: &[&str]) -> String {
+    let copy_flag = format!("--data-directory={}", group.directory.path().join("copy").display());
+    let summary = run_xalog(&[&["restore", "--json", &copy_flag], flags].concat()).parse_json();
+    format!("--restored-cut={}", summary["cut"].as_str().unwrap())
+}
+
 #[tokio::test]
 async fn status_with_the_cut_fails_while_the_restored_member_of_a_group_is_down() {
     let mut group = TestGroup::start().await;
@@ -823,9 +831,7 @@ async fn status_with_the_cut_fails_while_the_restored_member_of_a_group_is_down(
     run_xalog(&["backup", &backup_flag, &endpoints_flag, LONG_HOLD_FLAG]).assert_success();
     let store_flag = format!("--store-id={}", group.members[0].read_store_id().unwrap());
     let flags = [&backup_flag, &store_flag, "--accept-data-loss"];
-    let copy_flag = format!("--data-directory={}", group.directory.path().join("copy").display());
-    let summary = run_xalog(&[&["restore", "--json", &copy_flag], &flags[..]].concat()).parse_json();
-    let cut_flag = format!("--restored-cut={}", summary["cut"].as_str().unwrap());
+    let cut_flag = read_cut_flag(&group, &flags);
     let check_group = || run_xalog(&["status", &endpoints_flag, &cut_flag]);
     // In the second iteration, the other members serve an earlier restore of the same cut.
     for expected_message in ["no listed store serves it", "has voted since a restore of it"] {
@@ -837,6 +843,46 @@ async fn status_with_the_cut_fails_while_the_restored_member_of_a_group_is_down(
         restore_group(&mut group, &flags[..2]).await;
         check_group().assert_success();
         assert_eq!(try_get(&group.create_client(), "discarded").await.unwrap(), None);
+    }
+}
+
+/// A node of release 0.3.0 can lead only such a store, and records no vote for a one-phase commit.
+#[tokio::test]
+async fn status_with_the_cut_needs_every_listed_member_of_a_store_of_format_4() {
+    for is_format_4 in [true, false] {
+        let mut group = TestGroup::create(3);
+        if is_format_4 {
+            let path = group.members[0].data_directory.join("log").join(MANIFEST_FILE_NAME);
+            let mut manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+            manifest.properties.remove("active-format").unwrap();
+            fs::write(&path, manifest.encode_file()).unwrap();
+        }
+        group.start_members().await;
+        let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+        let endpoints_flag = format!("--endpoints={}", group.get_endpoint());
+        run_xalog(&["backup", &backup_flag, &endpoints_flag, LONG_HOLD_FLAG]).assert_success();
+        let store_flag = format!("--store-id={}", group.members[0].read_store_id().unwrap());
+        let flags = [&backup_flag, &store_flag, "--accept-data-loss"];
+        let cut_flag = read_cut_flag(&group, &flags);
+        let check_group = || run_xalog(&["status", &endpoints_flag, &cut_flag]);
+        restore_group(&mut group, &flags[..2]).await;
+        check_group().assert_success();
+        group.ensure_leader(1).await;
+        restore_member(&mut group, 0, &flags);
+        if is_format_4 {
+            check_group().assert_failure(4, "does not answer, and may have a later restore");
+        } else {
+            check_group().assert_success();
+        }
+    }
+}
+
+#[tokio::test]
+async fn status_refuses_a_malformed_cut_instead_of_matching_an_accepted_loss() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.accept_loss(0).await;
+    for cut in ["", "/00000000", "2027-01-09T16:58:59.412Z", "2027-01-09T16:58:59.412Z/00000000;"] {
+        fleet.run_command(&["status", "--restored-cut", cut]).assert_failure(2, "expected TIME/CHECKSUM");
     }
 }
 

@@ -9,6 +9,6 @@ Scripts: none
 - **Cause:** The plan must commit it, because it also serves to replace the fleet: in one run its owner then reports the commit, in another it withdraws a vote, and the archives are equal. A second reader, a model, saw that this binds only a replacement, which discards the later rollback anyway.
 - **Fix:** `restore --plan --rehearsal` exits with 4 and names each such transaction, until a new plan finds its decision, or the operator passes `--commit` or `--rollback`.
 - **Option that lost:** A warning, after which the runbook excluded the rows.
-- **Cost:** Under one-sync load, the plan of `latest` usually has such a transaction, so a regular rehearsal needs an earlier time, such as "1 minute ago".
+- **Cost:** Under one-sync load, the plan of `latest` usually has such a transaction, so a regular rehearsal needs an earlier time, such as "1 minute ago", or the flag that [fleet backups](backup-rehearsal-commits-undecided-booking.md) needed.
 - **Changed test:** It restored a replacement, and now restores a copy.
 - **Test:** `a_copy_lacks_a_one_sync_transaction_that_is_rolled_back_after_its_plan` in `replication/archive/restore.rs`.

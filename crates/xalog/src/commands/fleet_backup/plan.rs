@@ -13,7 +13,7 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use xalog_archive::{
     Archive, ArchiveError, ArchivedStore, CutFindings, PlannedTransaction, PointSearchMiss, RestorePlan,
-    RestorePoint, Round, is_commit_implied, is_vote_missing,
+    RestorePoint, Round, is_vote_missing,
 };
 use xalog_backup::{RestoreProgress, StoreCut, restore_cut};
 use xalog_engine::{Environment, StoreId};
@@ -375,18 +375,6 @@ pub async fn restore_plan(plan_path: &Path, url: Option<&str>, options: RestoreO
              running fleet, pass --rehearsal",
             manifest.cut_time
         )));
-    }
-    // A replacement must commit these, because their owners may have reported that. Beside a copy, the original fleet
-    // may still roll them back.
-    for InDoubtTransaction { assessment, .. } in &mut manifest.in_doubt_transactions {
-        if options.is_rehearsal && is_commit_implied(assessment) && !assessment.is_heuristic {
-            assessment.decision = None;
-            assessment.reason = format!(
-                "it has all of its votes, but the plan has no decision of it; `xalog transaction` shows the original \
-                 fleet's, and a new plan with --until {} may find it",
-                manifest.cut_time
-            );
-        }
     }
     let url = url.unwrap_or(&entry.url);
     let (archive, round_number) = (open_archive(url).await?, manifest.cut_number);

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
+use xalog_archive::is_commit_implied;
 use xalog_backup::{RestoreProgress, StoreCut, derive_rehearsal_id, restore_cut};
 use xalog_coordinator::{Decision, build_decision_request};
 use xalog_engine::Environment;
@@ -38,6 +39,9 @@ pub struct FleetRestoreArguments {
     /// Roll back every other transaction that has no commit in the cut, although its manager may have logged one before
     #[arg(long)]
     presume_abort: bool,
+    /// Commit every other one-sync transaction that has all of its votes, although the original fleet may roll it back
+    #[arg(long, requires = "rehearsal")]
+    presume_commit: bool,
 }
 
 pub struct RestoreOptions<'a> {
@@ -51,6 +55,26 @@ pub struct RestoreOptions<'a> {
 impl FleetRestoreArguments {
     pub fn has_flags(&self) -> bool {
         self.store_id.is_some() || !self.commit.is_empty() || !self.rollback.is_empty() || self.presume_abort
+    }
+
+    /// A replacement must commit a transaction that has all of its votes, because its owner may have reported that.
+    /// Beside a copy, the original fleet may still roll it back.
+    fn clear_implied_commits(&self, manifest: &mut FleetManifest) {
+        let (source_name, advice) = match manifest.archive {
+            Some(_) => ("plan", format!(", and a new plan with --until {} may find it", manifest.cut_time)),
+            None => ("backup", String::new()),
+        };
+        for InDoubtTransaction { xid, assessment, .. } in &mut manifest.in_doubt_transactions {
+            let is_presumed =
+                self.presume_commit && self.rollback.iter().all(|other| other.to_string() != *xid);
+            if is_commit_implied(assessment) && !assessment.is_heuristic && !is_presumed {
+                assessment.decision = None;
+                assessment.reason = format!(
+                    "it has all of its votes, but the {source_name} has no decision of it; `xalog transaction` shows the \
+                     original fleet's{advice}. --presume-commit commits all such transactions, as a replacement does"
+                );
+            }
+        }
     }
 
     /// Fails unless every transaction then has a decision.
@@ -218,6 +242,9 @@ pub(super) async fn restore_stores(
     restore_store: impl AsyncFn(&Path, StoreCut, &RestoreProgress) -> Result<Vec<String>>,
 ) -> Result<()> {
     let refuse = |cause: &str| ExitStatus::Refused.with_message(format!("{source_path:?} {cause}"));
+    if is_rehearsal {
+        arguments.clear_implied_commits(&mut manifest);
+    }
     arguments.apply_decisions(&mut manifest.in_doubt_transactions)?;
     let destinations: Vec<(&StoreEntry, PathBuf)> = match arguments.store_id.map(hex::encode) {
         None => manifest

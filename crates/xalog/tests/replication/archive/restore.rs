@@ -331,6 +331,37 @@ async fn a_copy_lacks_a_one_sync_transaction_that_is_rolled_back_after_its_plan(
 }
 
 #[tokio::test]
+async fn a_copy_of_a_fleet_backup_commits_an_undecided_one_sync_transaction_only_with_a_flag() {
+    let (nodes, mut copy) = ([TestNode::start(), TestNode::start()], TestNode::start());
+    let xids = prepare_one_sync_transactions(&nodes, &["withdrawn", "undecided"]).await;
+    let backup_flag = format!("--backup-directory={}", copy.directory.path().join("backup").display());
+    let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint()).join(",");
+    run_xalog(&["backup", &backup_flag, "--endpoints", &endpoints, "--hold-timeout=30s"]).assert_success();
+    withdraw_vote(&nodes[1], &xids[0]).await;
+    let store_flag = format!("--store-id={}", nodes[0].process.read_store_id().unwrap());
+    let data_directory = copy.process.data_directory.clone();
+    let directory_flag = format!("--data-directory={}", data_directory.display());
+    let restore_store = |flags: &[&str]| {
+        run_xalog(&[&["restore", &backup_flag, &store_flag, &directory_flag], flags].concat())
+    };
+    let rollback_flag = format!("--rollback={}", xids[0]);
+    for (flags, expected_keys) in [
+        (&["--rehearsal", "--presume-commit", &rollback_flag][..], &["undecided"][..]),
+        (&["--rehearsal", "--presume-commit"], &["undecided", "withdrawn"]),
+        (&["--accept-data-loss"], &["undecided", "withdrawn"]),
+    ] {
+        copy.process.kill().unwrap();
+        fs::remove_dir_all(&data_directory).unwrap();
+        restore_store(&["--rehearsal"]).assert_failure(4, "the backup has no decision of it");
+        assert!(!data_directory.exists());
+        restore_store(flags).assert_success();
+        copy.process.start().unwrap();
+        let keys = Vec::from_iter(read_rows(&copy.create_client()).await.into_keys());
+        assert_eq!(keys, Vec::from_iter(expected_keys.iter().map(|key| key.as_bytes())), "{flags:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_plan_follows_the_later_decision_of_a_one_sync_transaction_that_has_all_of_its_votes() {
     let (nodes, archive, _archiver) = start_archived_nodes().await;
     let branches = prepare_one_sync_transactions(&nodes, &["committed", "rolled-back", "undecided"]).await;

@@ -173,6 +173,40 @@ mod tests {
         (0..4).filter(|&index| reservations[index].close_signal.is_closed()).collect()
     }
 
+    /// Each consumer takes one chunk per `chunk_interval`, and starts its page again after an eviction.
+    #[tokio::test(start_paused = true)]
+    async fn slow_consumers_that_exceed_the_budget_all_finish() {
+        const CONSUMER_COUNT: usize = 14;
+        const CHUNK_COUNT: usize = PAGE_BYTES / CHUNK_BYTES;
+        for chunk_interval in [Duration::from_millis(650), Duration::from_secs(12)] {
+            let (budget, mut eviction_count) = (LargePageBudget::default(), 0);
+            let mut consumers: Vec<(Option<Arc<PageReservation>>, usize)> = vec![(None, 0); CONSUMER_COUNT];
+            // Enough for one consumer at a time.
+            for _ in 0..CONSUMER_COUNT * CHUNK_COUNT {
+                sleep(chunk_interval).await;
+                consumers.retain_mut(|(reservation, chunk_count)| {
+                    match reservation {
+                        None => {
+                            let close_signal = CloseSignal::new(([127, 0, 0, 1], 1).into());
+                            *reservation = budget.reserve_page(PAGE_BYTES, &close_signal).ok().flatten();
+                        }
+                        Some(page) if page.close_signal.is_closed() => {
+                            (*reservation, *chunk_count) = (None, 0);
+                            eviction_count += 1;
+                        }
+                        Some(page) => {
+                            page.record_progress(CHUNK_BYTES);
+                            *chunk_count += 1;
+                        }
+                    }
+                    *chunk_count < CHUNK_COUNT
+                });
+            }
+            assert_eq!(consumers.len(), 0, "consumers are unfinished with chunk_interval {chunk_interval:?}");
+            assert!(eviction_count > 0);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn slow_consumers_yield_the_newest_page_to_another() {
         assert_eq!(list_evicted_indexes([200_000; 4], 4).await, [0; 0]);

@@ -46,3 +46,28 @@ It found no wrong answer, and these faults:
 | `status` exits with 0 while a follower is down; an export writes some counters as text; `top` has the column `LIMITS`. The manual omitted all three | It has them |
 | Four pages kept measured figures | They are removed, or link to the journal |
 | The `status` run that passes the fleet check still prints `awaits the check of its fleet restore` | [Fixed later](bugs/tools-leave-files-or-misreport.md) |
+
+## The upgrade to format 5
+
+A model tester built `5b948abc` in a fresh clone, with a new Python environment and a Maven repository that already had the dependencies. The examples ran on one machine in private network namespaces, with local addresses and paths for the manual's, and signals for `systemctl`.
+
+| Followed | Result |
+|---|---|
+| The README without `scripts/test`; the guide | As printed |
+| The Python page; the Rust client's and the coordinator's examples in a new crate; the Java examples for transactions, batches, snapshots and tests; Spring with Agroal and PostgreSQL | As described |
+| Two groups and a learner of the real 0.3.0 under load, with an archiver, backups and a branch in doubt: upgraded, downgraded, upgraded and finalized | 905 bookings reported, sold and billed; the old binary and archiver were then refused |
+| A JVM of 0.3.0 with PostgreSQL, killed in a commit, and then the new node and client | The booking committed on both |
+| A node with one mirror, of each of formats 1 to 3 | A group of format 5 with its row |
+| The changelog's steps for restores of old backups and plans, a moved archive, CSV, `changes --json`, `TRUSTED CERTIFICATE` and `socketTimeout` | As described |
+| The runbook: a stuck branch, a damaged value, salvage, a stale or lost disk, undoing bad writes, and a restore to a time; both restores from backups, and `resolve` after one | As described |
+| Links, anchors, and the flags and metrics that the manual names | All exist |
+
+Not followed: systemd and the production build, Kubernetes, S3, Atomikos, JPA, a full disk, two histories of one store, and the changelog's other steps.
+
+It found no wrong answer, and these faults:
+
+| Fault | Fix |
+|---|---|
+| After a JVM's crash before its decision, short runs roll back only the xalog branch. PostgreSQL's stays prepared until a JVM has run for about 140 s, as with 0.3.0 | None in the manual: it is a bug of the client |
+| The upgrade page did not say that both binaries print the version 0.3.0 | It says so |
+| `OperationResult` is not in the client's package, and two metrics exist only during a rebuild. The manual omitted both | It has them |

@@ -1,7 +1,11 @@
 package io.xalog.spring;
 
+import com.arjuna.ats.arjuna.coordinator.ActionStatus;
+import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import jakarta.persistence.EntityManager;
+import jakarta.transaction.RollbackException;
+import jakarta.transaction.SystemException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -36,6 +40,28 @@ final class JoinedSessions {
             }
         }
         return sessions;
+    }
+
+    /** Whether its synchronizations have begun, or it can no longer commit. */
+    static boolean isCompleting(TransactionImple transaction) {
+        BasicAction action = (BasicAction) readField(transaction, "_theTransaction");
+        return action == null || action.status() != ActionStatus.RUNNING
+                || (boolean) readField(action, "_beforeCalled");
+    }
+
+    /** transaction may be suspended. Its commit reports reason if possible. */
+    static void preventCommit(TransactionImple transaction, RuntimeException reason) {
+        try {
+            if (isCompleting(transaction)) {
+                transaction.setRollbackOnly();
+            } else {
+                transaction.registerSynchronization(new EntityManagerFactoryCheck.BeforeCompletion(() -> {
+                    throw reason;
+                }));
+            }
+        } catch (RollbackException | SystemException | IllegalStateException inactiveTransaction) {
+            // A timeout has rolled it back.
+        }
     }
 
     static List<SessionImplementor> listBoundSessions(PersistenceUnitCheck unitCheck) {

@@ -29,14 +29,20 @@ final class PersistenceUnitCheck {
             Assert.state(isJoined, () -> "the EntityManagerFactory " + name + " does not join JTA transactions, as"
                     + " with a RESOURCE_LOCAL unit; call jta(true) on its builder or setJtaDataSource on its bean, or "
                     + DataSourceCheck.SKIP_ADVICE);
+            if (OptionalLibraries.HAS_HIBERNATE) {
+                ClosedSessionFlush.installListener(findNativeFactory(factory));
+            }
         });
+    }
+
+    private static EntityManagerFactory findNativeFactory(EntityManagerFactory factory) {
+        return factory instanceof EntityManagerFactoryInfo info ? info.getNativeEntityManagerFactory() : factory;
     }
 
     /** Unlike the unit's type, a trial also shows a provider that has not found the manager. */
     private static boolean joinsTransaction(EntityManagerFactory factory) {
         EntityManagerFactoryInfo info = factory instanceof EntityManagerFactoryInfo proxy ? proxy : null;
-        try (EntityManager manager = (info == null ? factory : info.getNativeEntityManagerFactory())
-                .createEntityManager()) {
+        try (EntityManager manager = findNativeFactory(factory).createEntityManager()) {
             return manager.isJoinedToTransaction();
         } catch (RuntimeException failure) {
             // A factory for several tenants creates no EntityManager without a current one.

@@ -3,6 +3,7 @@ package io.xalog.spring;
 import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import jakarta.transaction.Status;
+import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -21,7 +22,7 @@ import org.springframework.util.Assert;
  * read-only flag describes one scope at most, so the sessions themselves decide. Requires Hibernate and JPA.
  */
 final class UnflushedEntityCheck {
-    private static final String ADVICE = "; begin the outermost transaction with @Transactional or a"
+    static final String ADVICE = "; begin the outermost transaction with @Transactional or a"
             + " TransactionTemplate instead of UserTransaction or TransactionManager";
 
     private final PersistenceUnitCheck unitCheck;
@@ -34,6 +35,49 @@ final class UnflushedEntityCheck {
         boolean isFlushed() {
             EntityState state = new HibernateEntities(session).captureStoredState(entity);
             return state != null && !state.hasChanged();
+        }
+    }
+
+    /** A session of outer that an inner transaction uses too, and whose changes the inner rollback does not discard. */
+    private static final class SharedSession implements Synchronization {
+        private final Thread thread = Thread.currentThread();
+        private final TransactionImple outer;
+        private final SessionImplementor session;
+        private final List<EntityState> initialStates;
+        private final int initialEntityCount;
+        private final boolean hadQueuedActions;
+
+        /** Unless isAtBegin, the existing changes may be those of the inner transaction. */
+        SharedSession(TransactionImple outer, SessionImplementor session, boolean isAtBegin) {
+            this.outer = outer;
+            this.session = session;
+            initialStates = new HibernateEntities(session).captureStoredStates().get().stream()
+                    .map(state -> isAtBegin ? state.captureCurrentState() : state).toList();
+            initialEntityCount = countEntities();
+            hadQueuedActions = session.getActionQueue().hasAnyQueuedActions();
+        }
+
+        private int countEntities() {
+            return session.getPersistenceContextInternal().getNumberOfManagedEntities();
+        }
+
+        /** A flush hides the change to an entity that the inner transaction has loaded, so each load counts. */
+        private boolean mayHaveChanged() {
+            return hadQueuedActions || session.getActionQueue().hasAnyQueuedActions()
+                    || countEntities() != initialEntityCount || initialStates.stream().anyMatch(EntityState::hasChanged);
+        }
+
+        @Override
+        public void beforeCompletion() {
+        }
+
+        /** After a timeout it runs on another thread, while the inner work may continue. */
+        @Override
+        public void afterCompletion(int status) {
+            if (status != Status.STATUS_COMMITTED && (Thread.currentThread() != thread || mayHaveChanged())) {
+                JoinedSessions.preventCommit(outer, new IllegalStateException("an inner transaction has failed after"
+                        + " it has used this one's EntityManager, which may still hold its changes" + ADVICE));
+            }
         }
     }
 
@@ -53,6 +97,9 @@ final class UnflushedEntityCheck {
     void watchTransaction(boolean isBegunBySpring) {
         WatchedTransaction watched = new WatchedTransaction(isBegunBySpring);
         registry.putResource(this, watched);
+        if (isBegunBySpring) {
+            ClosedSessionFlush.disableFlush(watched.transaction);
+        }
         if (!isBegunBySpring || !watched.outerTransactions.stream().allMatch(this::isBegunBySpring)) {
             watched.captureOuterChanges();
             EntityManagerFactoryCheck.registerLastCheck(registry, watched::checkSessions);
@@ -105,26 +152,18 @@ final class UnflushedEntityCheck {
                 for (SessionImplementor session : listOuterSessions(outer)) {
                     listChangedStates(session).forEach(state ->
                             outerChanges.add(new OuterChange(outer, session, state.entity(), state.findChange())));
+                    if (JoinedSessions.listBoundSessions(unitCheck).contains(session)) {
+                        registry.registerInterposedSynchronization(new SharedSession(outer, session, isBegunBySpring));
+                    }
                 }
             }
         }
 
-        /**
-         * Each scope may have a session of its own. Unless that is flushed when the scope ends, the next booking loads
-         * the stored row again, and overwrites this one's change.
-         */
+        /** Each scope may have a session of its own, whose changes the next scope's JDBC statements must see. */
         @Override
         public void afterCommit() {
-            if (TransactionImple.getTransaction() != transaction
-                    || registry.getTransactionStatus() != Status.STATUS_ACTIVE) {
-                return;
-            }
-            try {
-                JoinedSessions.listJoinedSessions(transaction).stream().filter(SessionImplementor::isClosed)
-                        .forEach(SessionImplementor::flushBeforeTransactionCompletion);
-            } catch (RuntimeException failure) {
-                registry.setRollbackOnly();
-                throw failure;
+            if (TransactionImple.getTransaction() == transaction) {
+                ClosedSessionFlush.flushSessions(transaction);
             }
         }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.spring.JpaConfigurations.Voyage;
+import jakarta.persistence.EntityManagerFactory;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
 import jakarta.transaction.Transaction;
@@ -14,15 +15,18 @@ import jakarta.transaction.TransactionManager;
 import jakarta.transaction.UserTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import org.hibernate.Session;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.core.NestedExceptionUtils;
+import org.springframework.orm.jpa.SharedEntityManagerCreator;
 import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.util.Assert;
 
 /** Inside a transaction that UserTransaction began, a booking must commit in both xalog and PostgreSQL, or neither. */
 class UserTransactionEntityTest extends EntityFixture {
@@ -69,9 +73,13 @@ class UserTransactionEntityTest extends EntityFixture {
     }
 
     private void assertCommitIsRefused() {
+        assertCommitIsRefused(REFUSAL_TEXT);
+    }
+
+    private void assertCommitIsRefused(String expectedText) {
         Throwable cause = NestedExceptionUtils.getMostSpecificCause(
                 assertThrows(RollbackException.class, getUserTransaction()::commit));
-        assertTrue(cause.getMessage().contains(REFUSAL_TEXT), cause::getMessage);
+        assertTrue(cause.getMessage().contains(expectedText), cause::getMessage);
     }
 
     @ParameterizedTest
@@ -84,6 +92,72 @@ class UserTransactionEntityTest extends EntityFixture {
             getUserTransaction().commit();
         });
         assertBookingCount(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"find", "query", "no scope"})
+    void scopesWithoutASessionCommitTheirEntityChanges(String access) throws Throwable {
+        runController(false, request -> {
+            getUserTransaction().begin();
+            for (int index = 0; index < 2; index++) {
+                if (access.equals("no scope")) {
+                    SharedEntityManagerCreator.createSharedEntityManager(jpaContext.getBean(EntityManagerFactory.class))
+                            .find(Voyage.class, 1).slots++;
+                } else {
+                    request.createTemplate().executeWithoutResult(
+                            status -> (access.equals("find") ? request.findVoyage(1) : request.queryVoyage(1)).slots++);
+                }
+                decrementSlots("inventory");
+            }
+            getUserTransaction().commit();
+        });
+        assertBookingCount(2);
+    }
+
+    /** Hibernate fires no event before such a load. */
+    @Test
+    void multiLoadOfARowThatAnEarlierScopeHasChangedIsRefused() throws Throwable {
+        runController(false, request -> {
+            getUserTransaction().begin();
+            request.createTemplate().executeWithoutResult(status -> request.findVoyage(1).slots++);
+            assertRefused("an earlier EntityManager", () -> request.createTemplate().executeWithoutResult(
+                    status -> request.getCurrentManager().unwrap(Session.class).byMultipleIds(Voyage.class)
+                            .multiLoad(1)));
+            assertThrows(RollbackException.class, getUserTransaction()::commit);
+        });
+        assertBookingCount(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"refusal", "exception", "exception after a flush", "exception after a load and a flush"})
+    void outerTransactionDoesNotCommitTheChangeOfAFailedInnerBooking(String failure) throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            request.createTemplate().executeWithoutResult(
+                    status -> request.findVoyage(failure.contains("load") ? 2 : 1));
+            assertThrows(RuntimeException.class, () -> commitWork(request, () -> {
+                bookVoyage(request);
+                if (failure.endsWith("flush")) {
+                    request.manager().flush();
+                }
+                Assert.state(failure.equals("refusal"), "the booking fails");
+            }));
+            assertCommitIsRefused("an inner transaction has failed");
+        });
+        assertBookingCount(0);
+    }
+
+    @Test
+    void outerBookingCommitsAfterAnInnerFailureWithoutEntities() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            bookVoyage(request);
+            assertThrows(IllegalStateException.class, () -> commitWork(request, () -> {
+                throw new IllegalStateException("the inner transaction fails");
+            }));
+            getUserTransaction().commit();
+        });
+        assertBookingCount(1);
     }
 
     @Test

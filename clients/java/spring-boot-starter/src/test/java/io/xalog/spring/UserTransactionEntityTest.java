@@ -148,16 +148,16 @@ class UserTransactionEntityTest extends EntityFixture {
     }
 
     @Test
-    void outerBookingCommitsAfterAnInnerFailureWithoutEntities() throws Throwable {
+    void outerChangeCommitsAfterAnInnerFailureWithoutEntities() throws Throwable {
         runJpaRequest(request -> {
             getUserTransaction().begin();
-            bookVoyage(request);
+            request.createTemplate().executeWithoutResult(status -> request.findVoyage(1).slots++);
             assertThrows(IllegalStateException.class, () -> commitWork(request, () -> {
                 throw new IllegalStateException("the inner transaction fails");
             }));
             getUserTransaction().commit();
         });
-        assertBookingCount(1);
+        assertEquals(1, readDatabaseBookingCount());
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
 import io.xalog.client.jdbc.HibernateFactories;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.PostgresDecisions;
 import io.xalog.client.jdbc.SupportedResources;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ record BranchResources(CoordinatorImp coordinator, Map<XAResourceTransaction, XA
                 .map(branch -> getResource((XAResourceTransaction) branch))
                 .toList();
         SupportedResources.checkTransaction(resources, AtomikosResource.SUPPORTED_POOL);
+        PostgresDecisions.prepareForVotes(resources);
         HibernateFactories.checkNoneClosed(factoryCloseCount, resources);
     }
 

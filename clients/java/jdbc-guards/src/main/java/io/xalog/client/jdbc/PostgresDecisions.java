@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.Base64;
+import java.util.List;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -25,16 +26,75 @@ public final class PostgresDecisions {
     private static final String WAIT_ROUTINE_NAME = "SyncRepWaitForLSN";
     private static final String SETTINGS_SQL = "SELECT current_setting('statement_timeout'), current_setting('role'),"
             + " (SELECT owner::text FROM pg_catalog.pg_prepared_xacts WHERE gid = ? AND owner <> current_user"
-            + " AND current_setting('is_superuser') = 'off')";
+            + " AND current_setting('is_superuser') = 'off'), pg_backend_pid()";
+    /** NULL resets a setting. */
+    private static final String APPLY_SQL = "SELECT set_config('statement_timeout', NULL, false),"
+            + " set_config('statement_timeout', ?, false), set_config('role', ?, false)";
+    private static final String UNSAFE_SETTING_SQL = """
+            SELECT CASE WHEN has_standby AND current_setting('client_min_messages') = 'error' THEN 'messages'
+                WHEN pg_backend_pid()::text = ? THEN 'none'
+                WHEN current_user <> session_user
+                    AND NOT (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = session_user) THEN 'role'
+                WHEN has_standby AND (SELECT setting <> '0' OR reset_val <> '0' FROM pg_catalog.pg_settings
+                    WHERE name = 'statement_timeout') THEN 'timeout'
+                ELSE 'none' END
+            FROM (SELECT current_setting('synchronous_standby_names') <> '' AS has_standby) AS server""";
 
+    /** A null statementTimeout follows the server's configuration. */
     private record Settings(String statementTimeout, String role) {
-        void applyTo(Connection connection) throws SQLException {
-            runQuery(connection, "SELECT set_config('statement_timeout', ?, false), set_config('role', ?, false)",
-                    statementTimeout, role);
+        /** Returns the statement_timeout of the server's configuration. */
+        String applyTo(Connection connection) throws SQLException {
+            return runQuery(connection, APPLY_SQL, statementTimeout, role)[0];
         }
     }
 
     private PostgresDecisions() {
+    }
+
+    /**
+     * Must run after the last statement of a transaction with resources, and before its first prepare. Beside xalog, it
+     * throws IllegalStateException if a branch has a setting that its decision cannot override.
+     */
+    public static void prepareForVotes(List<XAResource> resources) {
+        if (SupportedResources.hasXalogResource(resources)) {
+            for (XAResource resource : resources) {
+                WarningForwarder.installProxy(resource);
+                checkSettings(resource);
+            }
+        }
+    }
+
+    private static void checkSettings(XAResource resource) {
+        Connection connection = PostgresTransactions.findOpenConnection(resource);
+        if (connection == null) {
+            return;
+        }
+        boolean hasTimeout = PostgresBranches.setXaCallTimeout(resource);
+        try {
+            switch (readRow(connection, UNSAFE_SETTING_SQL, getLoginProcessId(connection))[0]) {
+                case "messages" -> throw UnsupportedResources.buildRefusal(
+                        "client_min_messages=error beside a synchronous PostgreSQL standby",
+                        "it hides that a prepare or commit has not reached the standby", "client_min_messages=warning");
+                case "role" -> throw UnsupportedResources.buildRefusal("SET ROLE behind a pooler such as PgBouncer",
+                        "only that role may commit the branch", "a direct connection, or a login as that role");
+                case "timeout" -> throw UnsupportedResources.buildRefusal(
+                        "statement_timeout behind a pooler such as PgBouncer, beside a synchronous PostgreSQL standby",
+                        "it would end the commit's wait for the standby",
+                        "a direct connection, or statement_timeout=0 and JDBC's query timeout");
+                default -> { }
+            }
+        } catch (SQLException failure) {
+            throw new IllegalStateException("cannot check the PostgreSQL branch: " + failure.getMessage(), failure);
+        } finally {
+            if (hasTimeout) {
+                PostgresBranches.clearXaCallTimeout(resource);
+            }
+        }
+    }
+
+    /** A pooler reports its own ID at the login. It may run each statement in another client's session. */
+    private static String getLoginProcessId(Connection connection) {
+        return PostgresBranches.callMethod(connection, "getBackendPID").toString();
     }
 
     /** Returns resource itself unless it is or wraps one of pgjdbc. */
@@ -57,9 +117,9 @@ public final class PostgresDecisions {
                 PostgresDecisions.class.getClassLoader(), new Class<?>[] {XAResource.class}, handler);
     }
 
-    private static Object callMethod(XAResource resource, Method method, Object[] arguments) throws Throwable {
+    static Object callMethod(Object target, Method method, Object[] arguments) throws Throwable {
         try {
-            return method.invoke(resource, arguments);
+            return method.invoke(target, arguments);
         } catch (InvocationTargetException exception) {
             throw exception.getCause();
         }
@@ -72,10 +132,11 @@ public final class PostgresDecisions {
             String[] row = runQuery(connection, SETTINGS_SQL, buildName((Xid) arguments[0]));
             Settings currentSettings = new Settings(row[0], row[1]);
             Settings decisionSettings = new Settings("0", row[2] == null ? row[1] : row[2]);
-            if (!decisionSettings.equals(currentSettings)) {
-                decisionSettings.applyTo(connection);
-                ownSettings = currentSettings;
+            if (!decisionSettings.equals(currentSettings) && row[3].equals(getLoginProcessId(connection))) {
+                String configuredTimeout = decisionSettings.applyTo(connection);
+                ownSettings = configuredTimeout.equals(row[0]) ? new Settings(null, row[1]) : currentSettings;
             }
+            WarningForwarder.installProxy(resource);
             connection.clearWarnings();
             callMethod(resource, method, arguments);
             if (method.getName().equals("commit")) {
@@ -141,6 +202,16 @@ public final class PostgresDecisions {
     private static String[] runQuery(Connection connection, String sql, String... parameters) throws SQLException {
         boolean wasAutoCommit = connection.getAutoCommit();
         connection.setAutoCommit(true);
+        try {
+            return readRow(connection, sql, parameters);
+        } finally {
+            if (!connection.isClosed()) {
+                connection.setAutoCommit(wasAutoCommit);
+            }
+        }
+    }
+
+    private static String[] readRow(Connection connection, String sql, String... parameters) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int index = 0; index < parameters.length; index++) {
                 statement.setString(index + 1, parameters[index]);
@@ -152,10 +223,6 @@ public final class PostgresDecisions {
                 row[index] = result.getString(index + 1);
             }
             return row;
-        } finally {
-            if (!connection.isClosed()) {
-                connection.setAutoCommit(wasAutoCommit);
-            }
         }
     }
 }

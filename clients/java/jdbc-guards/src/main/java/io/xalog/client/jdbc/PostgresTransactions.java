@@ -33,7 +33,7 @@ public final class PostgresTransactions {
     }
 
     /** Before 42.7.13, pgjdbc disables autoCommit instead, so a branch is idle until its first statement. */
-    private static boolean beginsAtStart(XAResource driver) {
+    static boolean beginsAtStart(XAResource driver) {
         return Stream.of(driver.getClass().getDeclaredFields())
                 .noneMatch(field -> field.getName().equals("localAutoCommitMode"));
     }
@@ -76,7 +76,7 @@ public final class PostgresTransactions {
         }
     }
 
-    private static Connection findOpenConnection(XAResource resource) {
+    static Connection findOpenConnection(XAResource resource) {
         return listConnections(resource).filter(connection -> hasState(connection, "OPEN")).findFirst().orElse(null);
     }
 

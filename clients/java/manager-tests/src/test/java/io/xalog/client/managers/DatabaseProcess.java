@@ -26,6 +26,7 @@ import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.icatch.jta.TransactionManagerImp;
 import com.atomikos.jdbc.AtomikosDataSourceBean;
 import io.agroal.api.AgroalDataSource;
+import io.agroal.api.configuration.AgroalConnectionPoolConfiguration.TransactionRequirement;
 import io.agroal.api.configuration.supplier.AgroalDataSourceConfigurationSupplier;
 import io.agroal.api.security.NamePrincipal;
 import io.agroal.api.transaction.TransactionIntegration;
@@ -101,7 +102,7 @@ final class DatabaseProcess {
     private int borrowTimeoutSeconds = 30;
     private boolean isRecoveryEnabled = true;
     private boolean isAutoCommitEnabled = true;
-    private boolean flushesOnClose;
+    private TransactionRequirement transactionRequirement = TransactionRequirement.OFF;
     private String initialSql = "";
     private Thread poolCloser;
     private SessionFactory hibernateFactory;
@@ -205,7 +206,10 @@ final class DatabaseProcess {
             case "use-other-driver" -> providerClass = OtherDataSource.class;
             case "use-plain-driver" -> providerClass = Driver.class;
             case "use-one-connection" -> maxPoolSize = 1;
-            case "flush-on-close" -> flushesOnClose = true;
+            case "create-strict-agroal-pool" -> {
+                transactionRequirement = TransactionRequirement.STRICT;
+                agroalPool = createAgroalPool(AgroalIntegration.createIntegration());
+            }
             case "disable-recovery" -> isRecoveryEnabled = false;
             case "bypass-pool" -> statement = statement.getConnection().unwrap(BaseConnection.class).createStatement();
             case "fill-pool" -> {
@@ -399,8 +403,8 @@ final class DatabaseProcess {
 
     private AgroalDataSource createAgroalPool(TransactionIntegration integration) throws SQLException {
         return AgroalDataSource.from(new AgroalDataSourceConfigurationSupplier().connectionPoolConfiguration(
-                settings -> settings.maxSize(maxPoolSize).recoveryEnable(isRecoveryEnabled).flushOnClose(flushesOnClose)
-                        .transactionIntegration(integration)
+                settings -> settings.maxSize(maxPoolSize).recoveryEnable(isRecoveryEnabled)
+                        .transactionRequirement(transactionRequirement).transactionIntegration(integration)
                         .connectionFactoryConfiguration(factory -> factory.connectionProviderClass(providerClass)
                                 .autoCommit(isAutoCommitEnabled).initialSql(initialSql)
                                 .jdbcUrl(source.getUrl()).principal(new NamePrincipal(source.getUser())))));

@@ -7,8 +7,10 @@ import io.xalog.client.managers.Booking.Participant;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -25,6 +27,8 @@ abstract class ParticipantsFixture extends NodeFixture {
     List<XalogNode> nodes;
     List<XalogClient> clients;
     PostgresServer postgres;
+    /** Unless null, the first entry of each JVM's class path. */
+    Path precedingJar;
     private Connection sql;
 
     @BeforeEach
@@ -64,6 +68,10 @@ abstract class ParticipantsFixture extends NodeFixture {
 
     ChildProcess startJvm(Class<?> mainClass, List<String> arguments) throws IOException {
         List<String> command = ChildProcess.buildJavaCommand(jvmOptions, mainClass, arguments);
+        if (precedingJar != null) {
+            int index = command.indexOf("-cp") + 1;
+            command.set(index, precedingJar + File.pathSeparator + command.get(index));
+        }
         return closeAfterTest(new ChildProcess(command, directory.resolve("manager.log")));
     }
 }

@@ -2,8 +2,10 @@ package io.xalog.client.managers;
 
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The settings of the application's session must not affect COMMIT PREPARED. */
 class PostgresDecisionTest extends DatabaseFixture {
     private static final String WAITING_COMMITS = "pg_stat_activity WHERE wait_event = 'SyncRep'";
+    private static final String LOCAL_PREPARE_STEP = buildSqlStep("SET LOCAL synchronous_commit = local");
 
     private void runStatements(String... statements) throws SQLException {
         try (Connection connection = DriverManager.getConnection(postgres.getJdbcUrl())) {
@@ -40,12 +43,95 @@ class PostgresDecisionTest extends DatabaseFixture {
     private void startUnreplicatedBooking(Manager manager, String lastSteps) throws Exception {
         setStandbyNames("absent");
         startSteps(manager, "begin write-node enlist-database insert" + buildSqlStep("SET statement_timeout = '1s'")
-                + buildSqlStep("SET LOCAL synchronous_commit = local") + " commit" + lastSteps);
+                + LOCAL_PREPARE_STEP + " commit" + lastSteps);
     }
 
     private void startSteps(Manager manager, String steps) throws Exception {
         jvm = startJvm(
                 DatabaseProcess.class, List.of(manager.name(), postgres.getJdbcUrl(), node.getEndpoint(), steps));
+    }
+
+    /** The version that Spring Boot 3.5 selects. The module's pom.xml copies it. */
+    private void selectOldDriver() {
+        precedingJar = Path.of("target/postgresql-42.7.11.jar").toAbsolutePath();
+        assertTrue(Files.exists(precedingJar), precedingJar + " is missing");
+    }
+
+    /**
+     * Returns the URL's parameters. As behind a pooler, the backend's process ID differs from that of the login. Any
+     * change to a setting by set_config fails.
+     */
+    private String simulatePooler() throws SQLException {
+        runStatements("CREATE ROLE tenant IN ROLE pg_write_all_data", "CREATE ROLE application LOGIN IN ROLE tenant",
+                "CREATE FUNCTION public.pg_backend_pid() RETURNS int LANGUAGE sql AS 'SELECT 0'",
+                "CREATE FUNCTION public.set_config(text, text, bool) RETURNS text LANGUAGE plpgsql"
+                        + " AS 'BEGIN RAISE division_by_zero; END'",
+                "ALTER ROLE application SET search_path = public, pg_catalog",
+                "ALTER ROLE application SET statement_timeout = '1min'");
+        return "&user=application";
+    }
+
+    private void assertRefused(Manager manager, String step, String urlParameters, String expectedText)
+            throws Exception {
+        String result = runSteps(manager, "begin write-node enlist-database" + step + " insert commit", urlParameters);
+        ApplicationFixture.assertContains(ROLLBACK, result);
+        ApplicationFixture.assertContains(expectedText, result);
+        assertEquals(List.of(0L, 0L), readCounters());
+        assertEquals(0, countInDoubtBranches());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void commitBehindAPoolerChangesNoSetting(Manager manager) throws Exception {
+        assertEquals("ok", runSteps(manager, "begin write-node enlist-database insert commit", simulatePooler()));
+        assertEquals(0, countInDoubtBranches());
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void localRoleBehindAPoolerIsRefused(Manager manager) throws Exception {
+        assertRefused(manager, buildSqlStep("SET LOCAL ROLE tenant"), simulatePooler(), "SET ROLE behind");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void statementTimeoutBehindAPoolerIsRefusedBesideAStandby(Manager manager) throws Exception {
+        String urlParameters = simulatePooler();
+        setStandbyNames("absent");
+        assertRefused(manager, buildSqlStep("SET LOCAL statement_timeout = 0") + LOCAL_PREPARE_STEP, urlParameters,
+                "statement_timeout behind");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void hiddenWarningsAreRefusedBesideAStandby(Manager manager) throws Exception {
+        setStandbyNames("absent");
+        assertRefused(manager, buildSqlStep("SET client_min_messages = error") + LOCAL_PREPARE_STEP, "",
+                "client_min_messages");
+    }
+
+    /** A value with the source "session" would ignore a reload of the server's configuration. */
+    @ParameterizedTest
+    @EnumSource
+    void commitKeepsTheSourceOfStatementTimeout(Manager manager) throws Exception {
+        runStatements("ALTER DATABASE postgres SET statement_timeout = '1min'");
+        assertEquals("ok", runSteps(manager, "begin write-node enlist-database insert commit" + buildSqlStep(
+                "SELECT 1 / count(*) FROM pg_settings WHERE name = 'statement_timeout' AND source = 'database'"), ""));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void cancelledWaitOfThePrepareRollsBackTheBookingWithAnOldDriver(Manager manager) throws Exception {
+        selectOldDriver();
+        cancelledWaitOfThePrepareRollsBackTheBooking(manager);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void cancelledWaitForTheStandbyFailsTheCommitWithAnOldDriver(Manager manager) throws Exception {
+        selectOldDriver();
+        cancelledWaitForTheStandbyFailsTheCommit(manager);
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import io.xalog.client.jdbc.HibernateFactories;
 import io.xalog.client.jdbc.PostgresBranches;
+import io.xalog.client.jdbc.PostgresDecisions;
 import io.xalog.client.jdbc.SupportedResources;
 import jakarta.transaction.Synchronization;
 import java.io.IOException;
@@ -97,6 +98,7 @@ final class HistorySynchronization implements Synchronization {
         if (transaction instanceof GuardedTransaction guarded) {
             guarded.checkMarkers();
         }
+        PostgresDecisions.prepareForVotes(resources);
         HibernateFactories.checkNoneClosed(factoryCloseCount, resources);
     }
 

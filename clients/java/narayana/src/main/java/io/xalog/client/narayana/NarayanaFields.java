@@ -34,8 +34,7 @@ final class NarayanaFields {
                     .unreflectVarHandle(owner.getDeclaredField(name));
         } catch (ReflectiveOperationException exception) {
             throw new IllegalStateException(
-                    "cannot access " + owner.getSimpleName() + "." + name + "; use Narayana 7.3 and Agroal 3.2",
-                    exception);
+                    "cannot access " + owner.getSimpleName() + "." + name + "; use Narayana 7.3", exception);
         }
     }
 

@@ -8,7 +8,6 @@ import io.agroal.narayana.LocalXAResource;
 import io.agroal.narayana.NarayanaTransactionIntegration;
 import io.agroal.pool.ConnectionFactory;
 import io.agroal.pool.ConnectionHandler;
-import io.agroal.pool.ConnectionPool;
 import io.agroal.pool.Pool;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.UnsupportedResources;
@@ -26,9 +25,6 @@ final class PoolIntegration extends NarayanaTransactionIntegration {
     private final TransactionSynchronizationRegistry registry;
     /** Null until the pool opens, and for ever if its recovery is disabled. */
     private volatile PoolLifecycle lifecycle;
-    /** Null unless Agroal has passed the pool. */
-    private volatile BackgroundLogin backgroundLogin;
-    private final ThreadLocal<Boolean> isAssociating = ThreadLocal.withInitial(() -> false);
 
     PoolIntegration(TransactionManager manager, TransactionSynchronizationRegistry registry) {
         super(manager, registry);
@@ -43,21 +39,6 @@ final class PoolIntegration extends NarayanaTransactionIntegration {
                 : factory::getRecoveryConnection;
         lifecycle = factory.isRecoverable() ? PoolLifecycle.startRecovery(new RecoveryResource(connector))
                 : PoolLifecycle.startRecovery();
-        backgroundLogin = factory instanceof ConnectionPool pool ? new BackgroundLogin(pool) : null;
-    }
-
-    /** The first step of each borrow, and also one of {@link #associate}. */
-    @Override
-    public TransactionAware getTransactionAware() throws SQLException {
-        TransactionAware connection = super.getTransactionAware();
-        if (connection == null && backgroundLogin != null && !isAssociating.get()
-                && registry.getTransactionStatus() == Status.STATUS_ACTIVE && backgroundLogin.isLoginNeeded()) {
-            long remainingMillis = TransactionImple.getTransaction().getRemainingTimeoutMills();
-            if (remainingMillis != 0) {
-                backgroundLogin.addConnection(Math.max(1, remainingMillis));
-            }
-        }
-        return connection;
     }
 
     /** The first step of the pool's close, before it closes any connection. */
@@ -72,14 +53,12 @@ final class PoolIntegration extends NarayanaTransactionIntegration {
         Optional<Lock> lock = Optional.ofNullable(BasicAction.Current()).map(fields::getStatusLock);
         lock.ifPresent(Lock::lock);
         try {
-            isAssociating.set(true);
             if (registry.getTransactionStatus() == Status.STATUS_ACTIVE && getTransactionAware() == null) {
                 enlistConnection(connection, resource);
             } else {
                 super.associate(connection, resource);
             }
         } finally {
-            isAssociating.set(false);
             lock.ifPresent(Lock::unlock);
         }
     }

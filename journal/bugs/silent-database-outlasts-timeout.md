@@ -8,5 +8,5 @@ Scripts: none
 - **Cause:** pgjdbc 42.7.15 runs a statement in `XAResource.start`. `PoolIntegration` holds the transaction's status lock meanwhile, so the reaper could not close the connection.
 - **Fix:** The start has a network timeout: the transaction's remaining time, and at most 20 s. The script's borrow then failed after 8 s, its transaction's timeout.
 - **Cost:** Each silent idle connection still fails one booking.
-- **Related:** A borrow that [needs a login](borrow-waits-for-silent-login.md) got its limit later.
+- **Related:** A borrow that [needs a login](borrow-waits-for-silent-login.md) has no such limit.
 - **Test:** `ResourceSafetyTest.borrowEndsAlthoughTheIdleConnectionIsSilent`.

@@ -64,7 +64,8 @@ final class UnflushedEntityCheck {
         /** A flush hides the change to an entity that the inner transaction has loaded, so each load counts. */
         private boolean mayHaveChanged() {
             return hadQueuedActions || session.getActionQueue().hasAnyQueuedActions()
-                    || countEntities() != initialEntityCount || initialStates.stream().anyMatch(EntityState::hasChanged);
+                    || countEntities() != initialEntityCount
+                    || initialStates.stream().anyMatch(EntityState::hasChanged);
         }
 
         @Override
@@ -75,6 +76,7 @@ final class UnflushedEntityCheck {
         @Override
         public void afterCompletion(int status) {
             if (status != Status.STATUS_COMMITTED && (Thread.currentThread() != thread || mayHaveChanged())) {
+                outer.putTxLocalResource(SharedSession.class, true);
                 JoinedSessions.preventCommit(outer, new IllegalStateException("an inner transaction has failed after"
                         + " it has used this one's EntityManager, which may still hold its changes" + ADVICE));
             }
@@ -171,9 +173,11 @@ final class UnflushedEntityCheck {
             boolean hasWrites = ReadOnlyCheck.hasStoreWrites(transaction);
             // A query flushes a shared session through this transaction's connection.
             for (OuterChange change : outerChanges) {
-                Assert.state(!(hasWrites || ReadOnlyCheck.hasStoreWrites(change.outer)) || !change.isFlushed(),
+                boolean mayBeBooking = hasWrites || ReadOnlyCheck.hasStoreWrites(change.outer)
+                        || change.outer.getTxLocalResource(SharedSession.class) != null;
+                Assert.state(!mayBeBooking || !change.isFlushed(),
                         () -> "this transaction has flushed the change to " + change.name + " of a suspended one,"
-                                + " and one of them has written to xalog" + ADVICE);
+                                + " and one of them has written to xalog, or an earlier inner one has failed" + ADVICE);
             }
             if (!hasWrites) {
                 return;

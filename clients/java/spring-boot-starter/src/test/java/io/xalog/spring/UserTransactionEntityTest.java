@@ -148,6 +148,18 @@ class UserTransactionEntityTest extends EntityFixture {
     }
 
     @Test
+    void laterInnerTransactionDoesNotCommitTheChangeOfAFailedBooking() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            request.createTemplate().executeWithoutResult(status -> request.findVoyage(1));
+            assertRefused(REFUSAL_TEXT, () -> commitWork(request, () -> bookVoyage(request)));
+            assertRefused("has flushed", () -> commitWork(request, () -> request.queryVoyage(1)));
+            getUserTransaction().rollback();
+        });
+        assertBookingCount(0);
+    }
+
+    @Test
     void outerChangeCommitsAfterAnInnerFailureWithoutEntities() throws Throwable {
         runJpaRequest(request -> {
             getUserTransaction().begin();

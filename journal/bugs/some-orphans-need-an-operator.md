@@ -11,5 +11,6 @@ Other branches keep their locks until an operator decides: a JTA orphan with mor
 [docs/java-two-phase.md](../../docs/java-two-phase.md), [docs/coordinator.md](../../docs/coordinator.md), [docs/upgrade.md](../../docs/upgrade.md), [journal/bugs/narayana-auto-commit-off-blocks-recovery.md](../../journal/bugs/narayana-auto-commit-off-blocks-recovery.md). Inferred by reading.
 
 - **Proof for the old ones:** A sibling without a record is equal in two runs: it never voted, or it committed and its outcome has expired. The log is equal too if it is a copy in the second. An imported log and a heuristic record of 0.2.0 likewise lack the fact that tells a commit from a rollback.
-- **Left to try for many siblings:** A context has at most 4 KiB. Store IDs of 8 bytes in binary would triple the number, but 0.3.0 and `xalog transaction` parse the text. It was not built.
+- **Proof for many siblings, within one context:** A context has 32,768 bits, and a store's ID is 16 random bytes. So for more than about 270 siblings, any encoding gives two different sets the same context. A store that is only in the second may have committed, so no answers of the first set permit a rollback. A denser encoding only moves the limit.
+- **Left to try for many siblings:** Keep the set outside the context, or refuse such a transaction before its votes. The first changes the protocol, and the second refuses transactions that work unless their JVM dies. Neither was built.
 - **Test:** `OrphanResolverTest.knownBugOrphanWithVeryManySiblingsIsRolledBack` is expected to fail.

@@ -27,6 +27,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -611,6 +612,24 @@ class DatabaseSafetyTest extends DatabaseFixture {
                                         .increment(sailing.getBytes(UTF_8), -1);
                             })));
                 }));
+        assertOutcome(0);
+    }
+
+    /** If contexts share a manager, the borrows are checked only from getSession on. */
+    @Test
+    void firstSessionDuringTheFlushChecksTheEarlierConnectionsOfASharedManager() throws Exception {
+        try (var other = startContext(Map.of())) {
+            JtaTransactionManager manager = other.getBean(JtaTransactionManager.class);
+            TransactionChecks secondChecks =
+                    new TransactionChecks(manager, new EntityManagerFactoryCheck(other), Set.of());
+            TransactionStatus transaction = manager.getTransaction(null);
+            plainTemplate.execute("SELECT 1");
+            manager.getTransactionManager().getTransaction().registerSynchronization(
+                    new EntityManagerFactoryCheck.BeforeCompletion(() -> other.getBean(XalogNodes.class)
+                            .getSession("inventory").increment(sailing.getBytes(UTF_8), -1)));
+            assertRefused("DriverManagerDataSource is outside this transaction", () -> manager.commit(transaction));
+            secondChecks.destroy();
+        }
         assertOutcome(0);
     }
 

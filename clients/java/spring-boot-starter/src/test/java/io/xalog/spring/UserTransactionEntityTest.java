@@ -192,7 +192,7 @@ class UserTransactionEntityTest extends EntityFixture {
                 bookVoyage(request);
                 assertRefused(REFUSAL_TEXT, () -> commitWork(request, () -> bookVoyage(request, "billing")));
             });
-            getUserTransaction().rollback();
+            assertThrows(RollbackException.class, getUserTransaction()::commit);
         });
         assertBookingCount(0);
         assertEquals(0, readCounters(sailing).get(1));

@@ -4,6 +4,7 @@ import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import jakarta.transaction.Status;
 import java.nio.file.Files;
@@ -82,6 +83,19 @@ class DatabaseBranchTest extends DatabaseFixture {
         assertEquals("true", runSteps(Manager.ATOMIKOS,
                 "set-short-timeout begin write-node borrow-from-atomikos report-insert-with-paused-backend", ""));
         assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    /** A full heap would fail such an initializer, and the JVM never repeats one. */
+    @Test
+    void knownBugBookingRunsNoClassInitializer() throws Exception {
+        Path logPath = directory.resolve("classes.log");
+        jvmOptions.add("-Xlog:class+init=info:file=" + logPath);
+        assertEquals("ok", runSteps("initialize-marker-class begin write-node enlist-database insert commit"));
+        List<String> lines = Files.readAllLines(logPath).stream().filter(line -> line.contains("Initializing"))
+                .dropWhile(line -> !line.contains(DatabaseProcess.StartupMarker.class.getSimpleName())).toList();
+        assertFalse(lines.isEmpty());
+        expectFailure("out-of-memory-fails-class-initialization", () -> assertEquals(
+                List.of(), lines.stream().filter(line -> !line.contains("(no method)")).toList()));
     }
 
     @Test

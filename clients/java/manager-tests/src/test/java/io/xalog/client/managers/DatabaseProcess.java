@@ -210,6 +210,7 @@ final class DatabaseProcess {
                 transactionRequirement = TransactionRequirement.STRICT;
                 agroalPool = createAgroalPool(AgroalIntegration.createIntegration());
             }
+            case "initialize-marker-class" -> new StartupMarker();
             case "disable-recovery" -> isRecoveryEnabled = false;
             case "bypass-pool" -> statement = statement.getConnection().unwrap(BaseConnection.class).createStatement();
             case "fill-pool" -> {
@@ -687,5 +688,9 @@ final class DatabaseProcess {
         });
         new Thread(task).start();
         task.get();
+    }
+
+    /** Its entry in the JVM's log of class initializations follows those of the startup. */
+    record StartupMarker() {
     }
 }

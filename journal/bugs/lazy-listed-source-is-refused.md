@@ -8,4 +8,4 @@ Scripts: none
 - **Cause:** The list applies to the bean's object, and the injection point has a proxy.
 - **Fix:** `SourceVerdicts` follows the proxy of a `@Lazy` injection point to its bean.
 - **Cost:** None.
-- **Test:** `DatabaseSafetyTest.transactionMayUseAListedSourceThatIsInjectedLazily`, which failed without the fix.
+- **Test:** `LazySourceTest.transactionMayUseAListedSourceThatIsInjectedLazily`, which failed without the fix.

@@ -44,7 +44,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.opentest4j.AssertionFailedError;
 import org.springframework.context.annotation.Bean;
-import org.springframework.context.annotation.Lazy;
 import org.springframework.core.env.Environment;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.core.namedparam.NamedParameterJdbcTemplate;
@@ -76,16 +75,6 @@ class DatabaseSafetyTest extends DatabaseFixture {
         JdbcTemplate createTemplate(Environment environment) {
             return new JdbcTemplate(new DriverManagerDataSource(environment.getProperty("url")));
         }
-    }
-
-    static class PlainSourceBean {
-        @Bean("replica")
-        DataSource createSource(Environment environment) {
-            return new DriverManagerDataSource(environment.getProperty("url"));
-        }
-    }
-
-    record LazySourceUser(@Lazy DataSource source) {
     }
 
     static class NamedTemplateBean {
@@ -521,17 +510,6 @@ class DatabaseSafetyTest extends DatabaseFixture {
             bookSlot(other, () -> other.getBean(JdbcTemplate.class).update(INSERT_SQL));
         }
         assertOutcome(1, "new");
-    }
-
-    @Test
-    void transactionMayUseAListedSourceThatIsInjectedLazily() throws Exception {
-        try (var other = startContext(Map.of(SKIP_PROPERTY, "replica"), PlainSourceBean.class, LazySourceUser.class)) {
-            JdbcTemplate template = new JdbcTemplate(other.getBean(LazySourceUser.class).source());
-            new TransactionTemplate(other.getBean(JtaTransactionManager.class))
-                    .executeWithoutResult(status -> template.update(INSERT_SQL));
-            bookSlot(other, () -> template.update(INSERT_SQL));
-        }
-        assertOutcome(1, "new", "new");
     }
 
     @Test

@@ -84,7 +84,10 @@ public final class PostgresDecisions {
                 default -> { }
             }
         } catch (SQLException failure) {
-            throw new IllegalStateException("cannot check the PostgreSQL branch: " + failure.getMessage(), failure);
+            // The prepare of a lost connection fails by itself.
+            if (!(boolean) PostgresBranches.callMethod(connection, "isClosed")) {
+                throw new IllegalStateException("cannot check the PostgreSQL branch: " + failure.getMessage(), failure);
+            }
         } finally {
             if (hasTimeout) {
                 PostgresBranches.clearXaCallTimeout(resource);

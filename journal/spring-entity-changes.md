@@ -60,7 +60,7 @@ The third rule: **a merge and a suspended `EntityManager` never both write one c
 
 The rule also applies without a write to a store, because the request's `EntityManager` now joins outer transactions that did not flush it in 0.3.0. It therefore refuses some correct programs, such as one that saves a failure status in an inner transaction and then rolls the outer one back. `CopiedInserts` remains for repeated merges of one instance, which need no outer flush.
 
-A lazy load joins a suspended `EntityManager` without a transaction to the inner one, which [may then write each row through only one instance](bugs/lazy-load-in-hook-loses-one-of-two-changes.md). A merge of an unchanged instance [is compared with the row](bugs/unchanged-inner-save-undoes-other-booking.md) that it overwrites.
+A lazy load joins a suspended `EntityManager` without a transaction to the inner one, which [may then write each row through only one instance](bugs/lazy-load-in-hook-loses-one-of-two-changes.md). A merge of a suspended or [detached](bugs/save-after-rollback-undoes-other-booking.md) instance [is compared with the row](bugs/unchanged-inner-save-undoes-other-booking.md) that it overwrites. Without a write to a store, an inner transaction [is refused](bugs/inner-transaction-drops-controller-change.md) if nothing would flush its change to an entity of the controller.
 
 ## Random programs
 

@@ -1,5 +1,7 @@
 package io.xalog.spring;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -7,7 +9,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoField;
 import java.time.temporal.Temporal;
 import java.util.Date;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.springframework.boot.json.JsonParser;
+import org.springframework.boot.json.JsonParserFactory;
 
 /** Compares a value with a later read of its column. A difference that is unknown here causes only a refusal. */
 final class ColumnValues {
@@ -16,7 +23,7 @@ final class ColumnValues {
     private ColumnValues() {
     }
 
-    /** A column may round a number or a time, change a time's zone, and pad a string. */
+    /** A column may round a number or a time, change a time's zone, pad a string, and reformat JSON text. */
     static boolean isStoredAs(Object value, Object storedValue) {
         if (value instanceof BigDecimal decimal && storedValue instanceof BigDecimal stored) {
             return decimal.setScale(stored.scale(), RoundingMode.HALF_UP).equals(stored);
@@ -34,8 +41,34 @@ final class ColumnValues {
             }
             return Duration.between(time, storedTime).abs().compareTo(Duration.ofNanos(precision)) < 0;
         }
-        return value instanceof String text && storedValue instanceof String stored
-                ? text.stripTrailing().equals(stored.stripTrailing()) : Objects.equals(value, storedValue);
+        if (value instanceof String text && storedValue instanceof String stored) {
+            return text.stripTrailing().equals(stored.stripTrailing()) || isSameJson(text, stored);
+        }
+        return Objects.equals(value, storedValue);
+    }
+
+    /** Only an object or an array counts, because other text that parses as JSON is rarely meant as JSON. */
+    private static boolean isSameJson(String text, String storedText) {
+        if (!Stream.of("{", "[").anyMatch(text.stripLeading()::startsWith)) {
+            return false;
+        }
+        JsonParser parser = JsonParserFactory.getJsonParser();
+        try {
+            return normalizeNumbers(parser.parseList("[" + text + "]"))
+                    .equals(normalizeNumbers(parser.parseList("[" + storedText + "]")));
+        } catch (IllegalArgumentException invalidJson) {
+            return false;
+        }
+    }
+
+    private static Object normalizeNumbers(Object node) {
+        if (node instanceof Map<?, ?> members) {
+            return Maps.transformValues(members, ColumnValues::normalizeNumbers);
+        }
+        if (node instanceof List<?> elements) {
+            return Lists.transform(elements, ColumnValues::normalizeNumbers);
+        }
+        return node instanceof Number ? new BigDecimal(node.toString()).stripTrailingZeros() : node;
     }
 
     /** Returns null unless value has fractions of a second. */

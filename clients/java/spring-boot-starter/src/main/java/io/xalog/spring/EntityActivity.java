@@ -63,7 +63,7 @@ final class EntityActivity {
     private final Map<Object, Merge> latestMerges = new IdentityHashMap<>();
     /** The instance that was last merged into each copy. */
     private final Map<Object, Object> originalsByCopy = new IdentityHashMap<>();
-    /** By suspended instance, the stored state of the copy before its first merge, or null. */
+    /** By tracked instance, the stored state of the copy before its first merge, or null. */
     private final Map<Object, EntityState> storedCopyStates = new IdentityHashMap<>();
     /** By instance, the properties in which its merge has replaced the transaction's change to another copy. */
     private final Map<Object, Set<String>> overwrittenProperties = new IdentityHashMap<>();
@@ -234,7 +234,7 @@ final class EntityActivity {
 
     /** Must precede a merge of entity. copyState supplies the stored state of the merge's target, or null. */
     void recordStoredCopy(Object entity, Supplier<EntityState> copyState) {
-        if (!storedCopyStates.containsKey(entity) && newStateLookup.apply(entity) != null) {
+        if (!storedCopyStates.containsKey(entity) && isTracked(entity)) {
             storedCopyStates.put(entity, copyState.get());
         }
     }
@@ -364,8 +364,19 @@ final class EntityActivity {
         }
         Set<String> names = listWrittenProperties(state.getRow());
         // The entity's own flush has replaced its baseline.
-        return writersByRow.getOrDefault(state.getRow(), Set.of()).contains(state.entity()) ? Set.of()
+        return hasFlushed(state) ? Set.of()
                 : state.listRestoredProperties(names, storedState, copiesByRow.get(state.getRow()));
+    }
+
+    /** Whether the transaction has written the row through state's entity itself. */
+    private boolean hasFlushed(EntityState state) {
+        resolveWrites();
+        return writersByRow.getOrDefault(state.getRow(), Set.of()).contains(state.entity());
+    }
+
+    /** Whether the transaction has flushed state's entity, and a callback or a generator sets the property. */
+    boolean isSetByOwnFlush(EntityState state, String name) {
+        return hasFlushed(state) && callbackProperties.contains(new Property(state.getRow().entityType, name));
     }
 
     /** Whether the transaction has written state's entity and another instance that may have other values. */

@@ -243,9 +243,39 @@ final class EntityChangeCheck {
         /** A merge also copies the values that the original has not changed, over those of any other writer. */
         private void checkRestoredValues(EntityState state) {
             Set<String> names = activity.listRestoredProperties(state);
-            Assert.state(names.isEmpty(), () -> "this transaction has merged an entity of a suspended EntityManager,"
-                    + " and would undo another one's change to " + state.entity().getClass().getName() + "."
-                    + Collections.min(names) + "; load the entity inside the inner transaction, or join the outer one");
+            Assert.state(names.isEmpty(), () -> "this transaction has merged an entity that is suspended, or that a"
+                    + " rollback has detached, and would undo another one's change to "
+                    + state.entity().getClass().getName() + "." + Collections.min(names)
+                    + "; load the entity inside the transaction that changes it");
+        }
+
+        /**
+         * Without the starter, this transaction would use the request's EntityManager if the outer one has not, and
+         * would save its changes to the controller's entities. manager has no owner, so no flush of them need follow.
+         */
+        private void checkControllerEntities(SuspendedManager manager) {
+            TransactionEntities outer = parent;
+            while (outer != null && !outer.initialStates.containsKey(manager.holder)) {
+                outer = outer.parent;
+            }
+            for (EntityState state : outer == null ? List.<EntityState>of() : manager.listStates()) {
+                Set<String> names = new TreeSet<>(activity.getLatestState(state).listChanges());
+                EntityState storedState = names.isEmpty() ? null : manager.captureStoredState(state.entity());
+                if (storedState == null || hasEntity(manager.states, state.entity())
+                        && !hasEntity(outer.initialStates.get(manager.holder).get(), state.entity())) {
+                    continue;
+                }
+                // A lazy load may have joined manager to this transaction, whose flush has then saved the change.
+                names.retainAll(storedState.listChanges());
+                names.retainAll(activity.getMergedState(state).listChanges());
+                Assert.state(names.isEmpty(), () -> "this inner transaction would commit without its change to "
+                        + state.entity().getClass().getName() + "." + Collections.min(names) + ", in an entity of the"
+                        + " request's suspended EntityManager; load or merge the entity inside the inner transaction");
+            }
+        }
+
+        private static boolean hasEntity(List<EntityState> states, Object entity) {
+            return states.stream().anyMatch(state -> state.entity() == entity);
         }
 
         /** A lazy load joins a suspended EntityManager without a transaction to this one, which then flushes both. */
@@ -335,6 +365,7 @@ final class EntityChangeCheck {
                         if (activity.hasMerged(state)) {
                             OutdatedEntities.checkWrite(state.entity(),
                                     name -> !activity.isDiscarded(state.entity(), name), state.listChanges()::contains);
+                            checkRestoredValues(state);
                         }
                         markOutdatedProperties(state, () -> activity.getLatestState(state), true);
                     }
@@ -348,6 +379,8 @@ final class EntityChangeCheck {
                 if (hasWrites) {
                     checkStates(manager.listStates(), "belongs to a suspended EntityManager", "join the outer one");
                     manager.listStates().forEach(this::checkMerge);
+                } else if (manager.owner == null && !isReadOnly) {
+                    checkControllerEntities(manager);
                 }
                 for (EntityState state : activity.hasSavedChanges() ? manager.listStates() : List.<EntityState>of()) {
                     checkSharedValues(state);

@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ import org.hibernate.engine.spi.EntityEntry;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.engine.spi.Status;
+import org.hibernate.metamodel.mapping.BasicValuedModelPart;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.EntityPersister;
 import org.hibernate.proxy.HibernateProxy;
@@ -60,6 +62,8 @@ import org.springframework.util.ObjectUtils;
 record HibernateEntities(SessionImplementor session) implements EntityState.PersistenceContext {
     private static final Set<Class<?>> EXACT_TYPES = Set.of(Boolean.class, Byte.class, Short.class, Integer.class,
             Long.class, BigInteger.class, BigDecimal.class, String.class, UUID.class, LocalDate.class);
+    /** Matches a write expression that at most casts its parameter. */
+    private static final Pattern PLAIN_PARAMETER = Pattern.compile("(?i)\\?(::\\w+)?|cast\\(\\? as \\w+\\)");
 
     /**
      * Throws IllegalStateException if manager is closed and will not flush. Hibernate's unwrap is no pure query: in
@@ -182,8 +186,8 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
      */
     EntityState loadCopy(String entityName, Object original) {
         EntityPersister persister = session.getEntityPersister(entityName, original);
-        Object copy = Hibernate.unproxy(
-                session.get(persister.getEntityName(), persister.getIdentifier(original, session)));
+        Object identifier = persister.getIdentifier(original, session);
+        Object copy = identifier == null ? null : Hibernate.unproxy(session.get(persister.getEntityName(), identifier));
         if (copy != null) {
             loadCollections(persister.getPropertyTypes(), persister.getValues(original), persister.getValues(copy));
         }
@@ -346,8 +350,9 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         @Override
         public String findDroppedChange(EntityActivity activity) {
             // A write through another copy supersedes only a change that precedes the transaction or its merge.
-            return findChange(mapping.persister.getValues(entity), index -> !isWritten(activity, index)
-                    || activity.getLatestState(this).listChanges().contains(mapping.names[index]));
+            return findChange(mapping.persister.getValues(entity),
+                    index -> !activity.isSetByOwnFlush(this, mapping.names[index]) && (!isWritten(activity, index)
+                            || activity.getLatestState(this).listChanges().contains(mapping.names[index])));
         }
 
         private String findChange(Object[] values, IntPredicate isIncluded) {
@@ -445,12 +450,19 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                 if (kinds[index] == PropertyKind.IMMUTABLE
                         && values[index] != LazyPropertyInitializer.UNFETCHED_PROPERTY) {
                     Class<?> type = types[index].getReturnedClass();
-                    if (type.isEnum() || EXACT_TYPES.contains(type)) {
+                    if ((type.isEnum() || EXACT_TYPES.contains(type)) && !isTransformedOnWrite(index)) {
                         valuesByName.put(names[index], values[index]);
                     }
                 }
             }
             return valuesByName;
+        }
+
+        /** Whether the column may store a function of the value, as with ColumnTransformer. */
+        private boolean isTransformedOnWrite(int index) {
+            return persister.findAttributeMapping(names[index]) instanceof BasicValuedModelPart column
+                    && column.getCustomWriteExpression() != null
+                    && !PLAIN_PARAMETER.matcher(column.getCustomWriteExpression()).matches();
         }
 
         Object[] copyCurrentValues(Object entity) {

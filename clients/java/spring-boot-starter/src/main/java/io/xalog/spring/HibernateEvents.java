@@ -225,6 +225,8 @@ record HibernateEvents(SessionFactoryImplementor factory) implements MergeEventL
             activity.recordUpdateOrInsert(() -> row);
             for (String name : listDirtyNames(event)) {
                 activity.recordWrite(() -> new Write(row, name, event.getEntity()));
+            }
+            for (String name : event.getPersister().getPropertyNames()) {
                 // Another generator may compute its value from the instance's outdated one.
                 if (findGenerator(event.getPersister(), name) instanceof CurrentTimestampGeneration generator
                         && generator.generatesOnUpdate()) {

@@ -275,8 +275,9 @@ class CollectionChangeTest extends EntityFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"fees, Cart.fees, 4", "notes, Cart.delivery, 2"})
-    void outerFlushDoesNotDeleteAnInnerBookingsElement(String table, String property, int rowCount) throws Throwable {
+    @CsvSource({"fees, Cart.fees, amount, 1;2;10;12", "notes, Cart.delivery, notes, note 10;note 12"})
+    void outerFlushDoesNotDeleteAnInnerBookingsElement(
+            String table, String property, String column, String expectedValues) throws Throwable {
         runCartRequest((request, cart) -> {
             commitWork(request, () -> addElement(cart, table, 10));
             assertRefused(property, () -> commitWork(request, () -> {
@@ -285,7 +286,8 @@ class CollectionChangeTest extends EntityFixture {
             }));
         });
         assertCounters(sailing, 0, 100);
-        assertRowCount(rowCount, table);
+        assertEquals(List.of(expectedValues.split(";")),
+                plainTemplate.queryForList("SELECT " + column + " FROM " + table + " ORDER BY 1", String.class));
     }
 
     /** Hibernate rewrites a set whose elements have no equals method in each flush. */

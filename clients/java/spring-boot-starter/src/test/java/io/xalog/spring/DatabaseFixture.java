@@ -155,11 +155,15 @@ abstract class DatabaseFixture extends StarterFixture {
 
     /** Runs work in a REQUIRES_NEW booking of an afterCommit hook, where a lazy load joins the suspended session. */
     void bookAfterCommit(Request request, Runnable work) {
+        runAfterCommit(request, () -> bookSlot(request, work));
+    }
+
+    static void runAfterCommit(Request request, Runnable hook) {
         request.createTemplate().executeWithoutResult(status ->
                 TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
                     @Override
                     public void afterCommit() {
-                        bookSlot(request, work);
+                        hook.run();
                     }
                 }));
     }

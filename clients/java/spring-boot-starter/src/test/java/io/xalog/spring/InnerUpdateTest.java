@@ -200,6 +200,59 @@ class InnerUpdateTest extends EntityFixture {
         assertEquals(1, plainTemplate.queryForObject("SELECT count(*) FROM shipments WHERE " + assignment, int.class));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergeAfterARollbackKeepsAConcurrentUpdate(boolean isChanged) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            plainTemplate.update("UPDATE voyages SET slots = 1 WHERE id = 1");
+            voyage.status = isChanged ? "sold out" : null;
+            assertRefused("Voyage.slots", () -> commitWork(request, () -> request.manager().merge(voyage)));
+        });
+        assertSlots(0, 1, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void innerChangeToTheControllersEntityThatNothingFlushesIsRefused(boolean isInHook) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            Runnable inner = () -> assertRefused("Voyage.slots", () -> commitWork(request, () -> {
+                voyage.slots++;
+                request.findVoyage(2).slots++;
+            }));
+            if (isInHook) {
+                runAfterCommit(request, inner);
+            } else {
+                request.runReadOnlyTransaction(inner);
+            }
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void hookMayChangeTheControllersEntityIfALazyLoadJoinsItsEntityManager() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            runAfterCommit(request, () -> commitWork(request, () -> voyage.slots += 1 + voyage.bills.size()));
+        });
+        assertSlots(0, 1, 0, 0);
+    }
+
+    @Test
+    void knownBugOuterRollbackDropsAnInnerChangeToTheControllersEntity() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction(() -> commitWork(request, () -> {
+                voyage.slots++;
+                request.findVoyage(2).slots++;
+            }));
+        });
+        assertThrows(AssertionError.class, () -> assertSlots(0, 1, 1, 0),
+                "journal/bugs/outer-rollback-drops-inner-change.md appears to be fixed");
+    }
+
     @Test
     void innerMergeOfAnUnchangedEntityKeepsAnEarlierInnerUpdate() throws Throwable {
         runJpaRequest(request -> commitWork(request, () -> {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import javax.sql.DataSource;
+import org.hibernate.annotations.ColumnTransformer;
 import org.hibernate.annotations.DynamicUpdate;
 import org.hibernate.annotations.SQLDelete;
 import org.hibernate.annotations.UpdateTimestamp;
@@ -181,7 +182,7 @@ final class JpaConfigurations {
         static final String SCHEMA_SQL = """
                 DROP TABLE IF EXISTS tickets;
                 CREATE TABLE tickets (id int, slots int, updated timestamptz, modification bigint, deleted boolean,
-                    approver text);
+                    approver text, payload jsonb, email text);
                 INSERT INTO tickets VALUES (1, 0, now(), NULL, false), (2, 0, now(), 0, false)""";
 
         @Id
@@ -189,6 +190,11 @@ final class JpaConfigurations {
         int slots;
         @UpdateTimestamp
         Instant updated;
+        /** Hibernate's JSON type has the same write expression, but needs a JSON library. */
+        @ColumnTransformer(write = "cast(? as jsonb)")
+        String payload;
+        @ColumnTransformer(write = "lower(?)")
+        String email;
         @Embedded
         Audit audit;
 

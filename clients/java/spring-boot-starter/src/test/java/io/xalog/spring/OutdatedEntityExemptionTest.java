@@ -9,6 +9,7 @@ import io.xalog.spring.JpaConfigurations.Ticket;
 import io.xalog.spring.JpaConfigurations.Voyage;
 import jakarta.persistence.EntityManager;
 import java.util.List;
+import org.hibernate.Hibernate;
 import org.hibernate.Session;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,78 @@ class OutdatedEntityExemptionTest extends EntityFixture {
         assertEquals(3, queryNumber("SELECT slots FROM tickets WHERE id = 1"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hookMayMergeALazilyLoadedEntityWithATimestamp(boolean isBooking) throws Throwable {
+        runJpaRequest(request -> {
+            Ticket proxy = request.manager().getReference(Ticket.class, 1);
+            Runnable work = () -> mergeIncrement(request, proxy);
+            runAfterCommit(request, isBooking ? () -> bookSlot(request, work) : () -> commitWork(request, work));
+        });
+        assertSlots(isBooking ? 1 : 0, 0, 0, 0);
+        assertEquals(1, queryNumber("SELECT slots FROM tickets WHERE id = 1"));
+    }
+
+    @Test
+    void knownBugMergeInAHookWithAnEmbeddedTimestampIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Ticket proxy = request.manager().getReference(Ticket.class, 2);
+            expectFalseRefusal("embedded-timestamp-refuses-save-in-hook", "two instances",
+                    () -> runAfterCommit(request, () -> commitWork(request, () -> mergeIncrement(request, proxy))));
+        });
+    }
+
+    private static void mergeIncrement(Request request, Ticket proxy) {
+        Hibernate.unproxy(proxy, Ticket.class).slots++;
+        request.getCurrentManager().merge(proxy);
+    }
+
+    private static Ticket writeTransformedValue(Request request, String property) {
+        Ticket ticket = request.manager().find(Ticket.class, 1);
+        commitWork(request, () -> {
+            ticket.payload = property.equals("payload") ? "{\"port\":\"Kiel\",\"ids\":[1.0E10,2]}" : null;
+            ticket.email = property.equals("email") ? "A@example.org" : null;
+        });
+        return ticket;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"payload", "email"})
+    void valueThatItsColumnTransformsIsNotOutdatedAfterABooking(String property) throws Throwable {
+        runJpaRequest(request -> {
+            Ticket ticket = writeTransformedValue(request, property);
+            commitWork(request, () -> {
+                bookSlot(request, () -> { });
+                ticket.slots++;
+            });
+        });
+        assertSlots(1, 0, 0, 0);
+        assertEquals(1, queryNumber("SELECT slots FROM tickets WHERE id = 1"));
+    }
+
+    @Test
+    void statementThatChangesJsonTextMakesTheEntityOutdated() throws Throwable {
+        runJpaRequest(request -> {
+            Ticket ticket = writeTransformedValue(request, "payload");
+            request.rollBackTransaction();
+            commitWork(request, () -> request.manager().merge(ticket));
+            bookSlot(request, () -> request.manager().createNativeQuery(
+                    "UPDATE tickets SET payload = jsonb_set(payload, '{ids,1}', '3')").executeUpdate());
+            assertRefused("Ticket.payload", () -> commitWork(request, () -> request.manager().merge(ticket)));
+        });
+        assertEquals(3, queryNumber("SELECT payload #>> '{ids,1}' FROM tickets WHERE id = 1"));
+    }
+
+    @Test
+    void knownBugMergeOfAValueThatItsColumnTransformsIsRefused() throws Throwable {
+        runJpaRequest(request -> {
+            Ticket ticket = writeTransformedValue(request, "email");
+            request.rollBackTransaction();
+            expectFalseRefusal("transformed-value-refuses-save", "Ticket.email",
+                    () -> commitWork(request, () -> request.manager().merge(ticket)));
+        });
+    }
+
     @Test
     void entityWithAnEmbeddedTimestampMayBeMergedRepeatedly() throws Throwable {
         runJpaRequest(request -> saveTicketThreeTimes(request, 2));
@@ -190,6 +263,7 @@ class OutdatedEntityExemptionTest extends EntityFixture {
             Payment payment = loadDetachedEntity(request, Payment.class, 1);
             bookSlot(request, () -> request.manager().merge(payment).ports.add("Kiel"));
         });
+        assertCounters(sailing, 0, 100);
         assertEquals(2, queryNumber("SELECT cardinality(ports) FROM payments"));
     }
 

@@ -378,11 +378,11 @@ final class EntityChangeCheck {
                 }
                 if (hasWrites) {
                     checkStates(manager.listStates(), "belongs to a suspended EntityManager", "join the outer one");
-                    manager.listStates().forEach(this::checkMerge);
                 } else if (manager.owner == null && !isReadOnly) {
                     checkControllerEntities(manager);
                 }
                 for (EntityState state : activity.hasSavedChanges() ? manager.listStates() : List.<EntityState>of()) {
+                    checkMerge(state);
                     checkSharedValues(state);
                     checkRestoredValues(state);
                     // The owner's unflushed change may equal this transaction's, as after two increments. Without a

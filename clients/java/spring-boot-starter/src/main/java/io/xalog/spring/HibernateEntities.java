@@ -15,9 +15,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -135,6 +134,20 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         } catch (LinkageError missingMethod) {
             return List.of();
         }
+    }
+
+    /** They have no stored values, and so no state. */
+    List<Map.Entry<Object, EntityEntry>> listReadOnlyEntries() {
+        return Stream.of(session.getPersistenceContextInternal().reentrantSafeEntityEntries())
+                .filter(pair -> pair.getValue().getStatus() == Status.READ_ONLY).toList();
+    }
+
+    /** The entities and proxies to which the loaded values of entity refer. */
+    static List<Object> listReferences(EntityPersister persister, Object entity) {
+        Object[] values = persister.getValues(entity);
+        Type[] types = persister.getPropertyTypes();
+        return IntStream.range(0, values.length).boxed()
+                .flatMap(index -> streamReferences(types[index], values[index], persister.getFactory())).toList();
     }
 
     /** A flush replaces the array of stored values, and leaves the old one unchanged. */
@@ -321,10 +334,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
 
         @Override
         public List<Object> listReferences() {
-            Object[] values = mapping.persister.getValues(entity);
-            return IntStream.range(0, values.length).boxed().flatMap(
-                    index -> streamReferences(mapping.types[index], values[index], mapping.persister.getFactory()))
-                    .toList();
+            return HibernateEntities.listReferences(mapping.persister, entity);
         }
 
         @Override
@@ -548,9 +558,10 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                 return true;
             }
             // A table has no order.
-            List<Object> remainingElements = new LinkedList<>(stored.elements);
-            return collection.elements.size() == stored.elements.size()
-                    && collection.elements.stream().allMatch(element -> removeMatch(remainingElements, element));
+            List<Object> storedElements = new ArrayList<>(stored.elements);
+            Map<Integer, Object> matches = new HashMap<>();
+            return collection.elements.size() == stored.elements.size() && collection.elements.stream()
+                    .allMatch(element -> addMatch(element, storedElements, matches, new HashSet<>()));
         }
         if (value instanceof List<?> || storedValue instanceof List<?>) {
             // An embeddable without values is loaded as null.
@@ -564,11 +575,20 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                 && ColumnValues.isStoredAs(basic.convertToColumnValue(), stored.convertToColumnValue());
     }
 
-    private static boolean removeMatch(List<Object> storedElements, Object element) {
-        for (Iterator<Object> iterator = storedElements.iterator(); iterator.hasNext();) {
-            if (isStoredAs(element, iterator.next())) {
-                iterator.remove();
-                return true;
+    /**
+     * matches has the element for each assigned index of storedElements. A rounded value matches several elements, so
+     * this searches for an augmenting path, which may reassign those whose index is not in visitedIndexes.
+     */
+    private static boolean addMatch(
+            Object element, List<Object> storedElements, Map<Integer, Object> matches, Set<Integer> visitedIndexes) {
+        for (boolean isAssigned : List.of(false, true)) {
+            for (int index = 0; index < storedElements.size(); index++) {
+                if (matches.containsKey(index) == isAssigned && isStoredAs(element, storedElements.get(index))
+                        && visitedIndexes.add(index)
+                        && (!isAssigned || addMatch(matches.get(index), storedElements, matches, visitedIndexes))) {
+                    matches.put(index, element);
+                    return true;
+                }
             }
         }
         return false;

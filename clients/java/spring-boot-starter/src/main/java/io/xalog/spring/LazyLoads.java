@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.hibernate.engine.spi.SessionImplementor;
+import org.hibernate.engine.spi.Status;
+import org.hibernate.persister.entity.EntityPersister;
 
 /**
  * The entities that one transaction loads into an earlier EntityManager, and that its caller can reach through an
@@ -24,14 +26,21 @@ final class LazyLoads {
     private static final int MIN_PRUNED_COUNT = 1000;
 
     private final HibernateEntities context;
-    private final List<Object> initialProxies;
+    /** The proxies and read-only entities that precede the transaction. */
+    private final List<Object> initialReferences;
+    /** A read-only entity has no state, but may refer to a writable one. The keys are compared by identity. */
+    private final Map<Object, EntityPersister> readOnlyEntities = new MapMaker().weakKeys().makeMap();
     private final Supplier<List<EntityState>> initialSupplier;
     private final List<ManagedEntity> loadedEntities = new ArrayList<>();
 
     /** Must run when the transaction begins. Ends an earlier recording of context. */
     LazyLoads(HibernateEntities context) {
         this.context = context;
-        initialProxies = context.listProxies();
+        initialReferences = new ArrayList<>(context.listProxies());
+        context.listReadOnlyEntries().forEach(pair -> {
+            initialReferences.add(pair.getKey());
+            readOnlyEntities.put(pair.getKey(), pair.getValue().getPersister());
+        });
         initialSupplier = context.captureStoredStates();
         RECORDINGS.put(context.session(), this);
     }
@@ -45,6 +54,8 @@ final class LazyLoads {
                 loads.loadedEntities.removeIf(managed -> !entries.isEntryFor(managed.entity()));
             }
             Optional.ofNullable(loads.context.findManagedEntity(entity)).ifPresent(loads.loadedEntities::add);
+            Optional.ofNullable(entries.getEntry(entity)).filter(entry -> entry.getStatus() == Status.READ_ONLY)
+                    .ifPresent(entry -> loads.readOnlyEntities.put(entity, entry.getPersister()));
         }
     }
 
@@ -59,13 +70,17 @@ final class LazyLoads {
         HibernateEntities.captureLoadedStates(loadedEntities).forEach(state -> loadedStates.put(state.entity(), state));
         initialStates.forEach(state -> loadedStates.remove(state.entity()));
         List<EntityState> states = new ArrayList<>();
-        Deque<Object> references = new ArrayDeque<>(initialProxies);
+        Map<Object, EntityPersister> unvisitedEntities = new IdentityHashMap<>(readOnlyEntities);
+        Deque<Object> references = new ArrayDeque<>(initialReferences);
         initialStates.forEach(state -> references.addAll(state.listReferences()));
         while (!references.isEmpty()) {
-            EntityState state = loadedStates.remove(HibernateEvents.findInstance(references.remove()));
+            Object entity = HibernateEvents.findInstance(references.remove());
+            EntityState state = loadedStates.remove(entity);
             if (state != null) {
                 states.add(state);
                 references.addAll(state.listReferences());
+            } else if (unvisitedEntities.containsKey(entity)) {
+                references.addAll(HibernateEntities.listReferences(unvisitedEntities.remove(entity), entity));
             }
         }
         return states;

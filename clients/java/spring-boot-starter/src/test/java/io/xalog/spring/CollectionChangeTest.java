@@ -16,6 +16,7 @@ import jakarta.persistence.ManyToOne;
 import jakarta.persistence.MapKeyColumn;
 import jakarta.persistence.OneToMany;
 import jakarta.persistence.Table;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,9 @@ class CollectionChangeTest extends EntityFixture {
         @CollectionTable(name = "fees")
         Set<Fee> fees;
         @ElementCollection
+        @CollectionTable(name = "visits")
+        Set<Visit> visits;
+        @ElementCollection
         @CollectionTable(name = "discounts")
         Set<Discount> discounts;
         @ElementCollection
@@ -68,6 +72,11 @@ class CollectionChangeTest extends EntityFixture {
     @Embeddable
     static class Fee {
         int amount;
+    }
+
+    @Embeddable
+    static class Visit {
+        Instant started;
     }
 
     @Embeddable
@@ -97,7 +106,8 @@ class CollectionChangeTest extends EntityFixture {
     @BeforeEach
     void resetTables() {
         plainTemplate.execute("""
-                DROP TABLE IF EXISTS carts, items, coupons, fees, stops, notes, discounts, favorites, prices;
+                DROP TABLE IF EXISTS carts, items, coupons, fees, stops, notes, discounts, favorites, prices, visits;
+                CREATE TABLE visits (cart_id int, started timestamptz);
                 CREATE TABLE carts (id int, city text, gift_id int);
                 CREATE TABLE items (id serial, cart_id int);
                 CREATE TABLE coupons (cart_id int, coupons text);
@@ -288,6 +298,18 @@ class CollectionChangeTest extends EntityFixture {
         assertCounters(sailing, 0, 100);
         assertEquals(List.of(expectedValues.split(";")),
                 plainTemplate.queryForList("SELECT " + column + " FROM " + table + " ORDER BY 1", String.class));
+    }
+
+    /** The first time of each pair could also be a rounded form of the second. */
+    @Test
+    void innerMergeAcceptsASetOfNearlyEqualTimes() throws Throwable {
+        plainTemplate.update("INSERT INTO visits SELECT 1, to_timestamp(seconds) + microseconds * interval '1 us'"
+                + " FROM generate_series(1, 50) seconds, generate_series(10, 11) microseconds");
+        runCartRequest((request, cart) -> request.runReadOnlyTransaction(() -> {
+            assertEquals(100, cart.visits.size());
+            commitMerge(request, cart);
+        }));
+        assertRowCount(100, "visits");
     }
 
     /** Hibernate rewrites a set whose elements have no equals method in each flush. */

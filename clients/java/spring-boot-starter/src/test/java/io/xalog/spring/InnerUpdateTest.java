@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.xalog.spring.JpaConfigurations.Invoice;
+import io.xalog.spring.JpaConfigurations.Season;
 import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.Voyage;
 import java.math.BigDecimal;
@@ -232,6 +233,31 @@ class InnerUpdateTest extends EntityFixture {
     }
 
     @Test
+    void innerMergeDoesNotUndoAChangeToItsOwnCopyWithoutXalog() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            commitWork(request, () -> assertRefused("Voyage.slots", () -> commitWork(request, () -> {
+                request.findVoyage(1).slots++;
+                request.getCurrentManager().merge(voyage);
+            })));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void mergeAfterARollbackDoesNotUndoAStatementOfItsOwnBooking() throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            request.rollBackTransaction();
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> {
+                request.manager().createQuery("update Voyage set slots = 1 where id = 1").executeUpdate();
+                request.manager().merge(voyage);
+            }));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
     void hookMayChangeTheControllersEntityIfALazyLoadJoinsItsEntityManager() throws Throwable {
         runJpaRequest(request -> {
             Voyage voyage = request.findVoyage(1);
@@ -342,6 +368,21 @@ class InnerUpdateTest extends EntityFixture {
             incrementSlots(proxy);
             jta.rollback();
             assertRefused("Voyage.slots", () -> bookSlot(request, () -> incrementSlots(proxy)));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeToAChildThatAFailedTransactionHasLoadedIntoAnImmutableEntityIsRefused(boolean isProxy)
+            throws Throwable {
+        plainTemplate.execute(Season.SCHEMA_SQL);
+        runJpaRequest(request -> {
+            Season season = isProxy ? request.manager().getReference(Season.class, 1)
+                    : request.manager().find(Season.class, 1);
+            request.rollBackTransaction(() -> Hibernate.initialize(Hibernate.unproxy(season, Season.class).voyages));
+            assertRefused("Voyage.slots",
+                    () -> bookSlot(request, () -> Hibernate.unproxy(season, Season.class).voyages.get(0).slots++));
         });
         assertSlots(0, 0, 0, 0);
     }

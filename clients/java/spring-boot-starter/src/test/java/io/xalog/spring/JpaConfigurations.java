@@ -16,6 +16,7 @@ import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
 import jakarta.persistence.Inheritance;
 import jakarta.persistence.InheritanceType;
+import jakarta.persistence.JoinTable;
 import jakarta.persistence.ManyToOne;
 import jakarta.persistence.MappedSuperclass;
 import jakarta.persistence.OneToMany;
@@ -32,6 +33,7 @@ import java.util.Set;
 import javax.sql.DataSource;
 import org.hibernate.annotations.ColumnTransformer;
 import org.hibernate.annotations.DynamicUpdate;
+import org.hibernate.annotations.Immutable;
 import org.hibernate.annotations.SQLDelete;
 import org.hibernate.annotations.UpdateTimestamp;
 import org.springframework.context.annotation.Bean;
@@ -137,6 +139,23 @@ final class JpaConfigurations {
         Voyage permitted;
         @ManyToOne
         Voyage billed;
+    }
+
+    /** Hibernate keeps no stored values for it. */
+    @Entity(name = "Season")
+    @Table(name = "seasons")
+    @Immutable
+    static class Season {
+        static final String SCHEMA_SQL = """
+                DROP TABLE IF EXISTS seasons, season_voyages;
+                CREATE TABLE seasons AS SELECT 1 AS id;
+                CREATE TABLE season_voyages AS SELECT 1 AS season_id, 1 AS voyages_id""";
+
+        @Id
+        int id;
+        @OneToMany
+        @JoinTable(name = "season_voyages")
+        List<Voyage> voyages;
     }
 
     /** Has a property that each update sets, as with auditing. */
@@ -282,7 +301,8 @@ final class JpaConfigurations {
             bean.setManagedTypes(PersistenceManagedTypes.of(BookingRow.class.getName(), Shipment.class.getName(),
                     Voyage.class.getName(), Document.class.getName(), Invoice.class.getName(), Ticket.class.getName(),
                     Payment.class.getName(), CardPayment.class.getName(), Route.class.getName(), Leg.class.getName(),
-                    CollectionChangeTest.Cart.class.getName(), CollectionChangeTest.Item.class.getName()));
+                    CollectionChangeTest.Cart.class.getName(), CollectionChangeTest.Item.class.getName(),
+                    Season.class.getName()));
             bean.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
             bean.setJpaPropertyMap(Map.of("hibernate.transaction.jta.platform", "JBossTS"));
             return bean;

@@ -12,6 +12,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.springframework.boot.json.JsonParser;
 import org.springframework.boot.json.JsonParserFactory;
@@ -19,8 +20,14 @@ import org.springframework.boot.json.JsonParserFactory;
 /** Compares a value with a later read of its column. A difference that is unknown here causes only a refusal. */
 final class ColumnValues {
     private static final long NANOSECONDS_PER_SECOND = 1_000_000_000;
+    private static final Pattern PLAIN_PARAMETER = Pattern.compile("(?i)\\?(::\\w+)?|cast\\(\\? as \\w+\\)");
 
     private ColumnValues() {
+    }
+
+    /** Whether writeExpression, which may be null, at most casts its parameter. */
+    static boolean isPlainParameter(String writeExpression) {
+        return writeExpression == null || PLAIN_PARAMETER.matcher(writeExpression).matches();
     }
 
     /** A column may round a number or a time, change a time's zone, pad a string, and reformat JSON text. */

@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,6 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,8 +59,6 @@ import org.springframework.util.ObjectUtils;
 record HibernateEntities(SessionImplementor session) implements EntityState.PersistenceContext {
     private static final Set<Class<?>> EXACT_TYPES = Set.of(Boolean.class, Byte.class, Short.class, Integer.class,
             Long.class, BigInteger.class, BigDecimal.class, String.class, UUID.class, LocalDate.class);
-    /** Matches a write expression that at most casts its parameter. */
-    private static final Pattern PLAIN_PARAMETER = Pattern.compile("(?i)\\?(::\\w+)?|cast\\(\\? as \\w+\\)");
 
     /**
      * Throws IllegalStateException if manager is closed and will not flush. Hibernate's unwrap is no pure query: in
@@ -471,8 +467,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         /** Whether the column may store a function of the value, as with ColumnTransformer. */
         private boolean isTransformedOnWrite(int index) {
             return persister.findAttributeMapping(names[index]) instanceof BasicValuedModelPart column
-                    && column.getCustomWriteExpression() != null
-                    && !PLAIN_PARAMETER.matcher(column.getCustomWriteExpression()).matches();
+                    && !ColumnValues.isPlainParameter(column.getCustomWriteExpression());
         }
 
         Object[] copyCurrentValues(Object entity) {
@@ -558,10 +553,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
                 return true;
             }
             // A table has no order.
-            List<Object> storedElements = new ArrayList<>(stored.elements);
-            Map<Integer, Object> matches = new HashMap<>();
-            return collection.elements.size() == stored.elements.size() && collection.elements.stream()
-                    .allMatch(element -> addMatch(element, storedElements, matches, new HashSet<>()));
+            return BipartiteMatching.isComplete(collection.elements, stored.elements, HibernateEntities::isStoredAs);
         }
         if (value instanceof List<?> || storedValue instanceof List<?>) {
             // An embeddable without values is loaded as null.
@@ -573,25 +565,6 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         return Objects.equals(value, storedValue) || value instanceof BasicValue basic
                 && storedValue instanceof BasicValue stored
                 && ColumnValues.isStoredAs(basic.convertToColumnValue(), stored.convertToColumnValue());
-    }
-
-    /**
-     * matches has the element for each assigned index of storedElements. A rounded value matches several elements, so
-     * this searches for an augmenting path, which may reassign those whose index is not in visitedIndexes.
-     */
-    private static boolean addMatch(
-            Object element, List<Object> storedElements, Map<Integer, Object> matches, Set<Integer> visitedIndexes) {
-        for (boolean isAssigned : List.of(false, true)) {
-            for (int index = 0; index < storedElements.size(); index++) {
-                if (matches.containsKey(index) == isAssigned && isStoredAs(element, storedElements.get(index))
-                        && visitedIndexes.add(index)
-                        && (!isAssigned || addMatch(matches.get(index), storedElements, matches, visitedIndexes))) {
-                    matches.put(index, element);
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     /** Returns an immutable form that equals that of each value which the database would store in the same way. */

@@ -11,6 +11,7 @@ import io.xalog.spring.JpaConfigurations.Voyage;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.hibernate.Hibernate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -277,6 +278,21 @@ class InnerUpdateTest extends EntityFixture {
         });
         assertThrows(AssertionError.class, () -> assertSlots(0, 1, 1, 0),
                 "journal/bugs/outer-rollback-drops-inner-change.md appears to be fixed");
+    }
+
+    @Test
+    void knownBugBookingDropsItsChangeToTheResultOfAnInnerMerge() throws Throwable {
+        runJpaRequest(request -> {
+            AtomicReference<Voyage> voyage = new AtomicReference<>(request.findVoyage(1));
+            runAfterCommit(request,
+                    () -> commitWork(request, () -> voyage.updateAndGet(request.getCurrentManager()::merge)));
+            bookSlot(request, () -> {
+                voyage.get().slots++;
+                request.manager().flush();
+            });
+        });
+        assertThrows(AssertionError.class, () -> assertSlots(1, 1, 0, 0),
+                "journal/bugs/inner-save-returns-detached-copy.md appears to be fixed");
     }
 
     @Test

@@ -8,7 +8,11 @@ import xalog
 @pytest.mark.xfail(
     strict=True, raises=xalog.UnavailableError, reason="journal/bugs/membership-changes-have-gaps.md"
 )
-def test_client_without_a_stream_during_the_growth_of_a_single_node_fails_over(start_node, connect, cleanup):
+def test_client_without_a_stream_during_the_growth_of_a_single_node_fails_over(
+    start_node, connect, cleanup, monkeypatch
+):
+    # The whole growth must lie between two background reconnections.
+    monkeypatch.setattr("xalog._connection._MIN_RECONNECT_INTERVAL", 3600)
     first_node = start_node(endpoint=reserve_address(cleanup), creates_store=True)
     client = connect(first_node.endpoint, request_timeout=2)
     wait_until(client.get_store_id)

@@ -200,8 +200,7 @@ public final class PostgresBranches {
     }
 
     static Stream<Connection> listConnections(XAResource resource) {
-        return listDriverResources(resource)
-                .map(driver -> WarningForwarder.unwrapProxy((Connection) readField(driver, driver.getClass(), "conn")));
+        return listDriverResources(resource).map(driver -> (Connection) readField(driver, driver.getClass(), "conn"));
     }
 
     private static Object readField(Object owner, Class<?> declaringClass, String name) {

@@ -32,6 +32,7 @@ public final class PostgresDecisions {
             + " set_config('statement_timeout', ?, false), set_config('role', ?, false)";
     private static final String UNSAFE_SETTING_SQL = """
             SELECT CASE WHEN has_standby AND current_setting('client_min_messages') = 'error' THEN 'messages'
+                WHEN has_standby AND ? = 'true' THEN 'driver'
                 WHEN pg_backend_pid()::text = ? THEN 'none'
                 WHEN current_user <> session_user
                     AND NOT (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = session_user) THEN 'role'
@@ -53,14 +54,11 @@ public final class PostgresDecisions {
 
     /**
      * Must run after the last statement of a transaction with resources, and before its first prepare. Beside xalog, it
-     * throws IllegalStateException if a branch has a setting that its decision cannot override.
+     * throws IllegalStateException if a branch has a setting or a driver with which its decision is unsafe.
      */
     public static void prepareForVotes(List<XAResource> resources) {
         if (SupportedResources.hasXalogResource(resources)) {
-            for (XAResource resource : resources) {
-                WarningForwarder.installProxy(resource);
-                checkSettings(resource);
-            }
+            resources.forEach(PostgresDecisions::checkSettings);
         }
     }
 
@@ -69,9 +67,16 @@ public final class PostgresDecisions {
         if (connection == null) {
             return;
         }
+        // The release that begins a branch at its start also keeps the warnings of XA calls.
+        String hidesWarnings = String.valueOf(
+                !PostgresBranches.listDriverResources(resource).allMatch(PostgresTransactions::beginsAtStart));
         boolean hasTimeout = PostgresBranches.setXaCallTimeout(resource);
         try {
-            switch (readRow(connection, UNSAFE_SETTING_SQL, getLoginProcessId(connection))[0]) {
+            switch (readRow(connection, UNSAFE_SETTING_SQL, hidesWarnings, getLoginProcessId(connection))[0]) {
+                case "driver" -> throw UnsupportedResources.buildRefusal(
+                        "pgjdbc before 42.7.13 beside a synchronous PostgreSQL standby",
+                        "it hides that a prepare or commit has not reached the standby",
+                        "pgjdbc 42.7.13 or newer (in Spring Boot, set the property postgresql.version)");
                 case "messages" -> throw UnsupportedResources.buildRefusal(
                         "client_min_messages=error beside a synchronous PostgreSQL standby",
                         "it hides that a prepare or commit has not reached the standby", "client_min_messages=warning");
@@ -120,7 +125,7 @@ public final class PostgresDecisions {
                 PostgresDecisions.class.getClassLoader(), new Class<?>[] {XAResource.class}, handler);
     }
 
-    static Object callMethod(Object target, Method method, Object[] arguments) throws Throwable {
+    private static Object callMethod(Object target, Method method, Object[] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException exception) {
@@ -139,7 +144,6 @@ public final class PostgresDecisions {
                 String configuredTimeout = decisionSettings.applyTo(connection);
                 ownSettings = configuredTimeout.equals(row[0]) ? new Settings(null, row[1]) : currentSettings;
             }
-            WarningForwarder.installProxy(resource);
             connection.clearWarnings();
             callMethod(resource, method, arguments);
             if (method.getName().equals("commit")) {

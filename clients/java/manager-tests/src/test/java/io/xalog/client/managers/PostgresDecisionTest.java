@@ -122,16 +122,18 @@ class PostgresDecisionTest extends DatabaseFixture {
 
     @ParameterizedTest
     @EnumSource
-    void cancelledWaitOfThePrepareRollsBackTheBookingWithAnOldDriver(Manager manager) throws Exception {
+    void oldDriverIsRefusedBesideAStandby(Manager manager) throws Exception {
         selectOldDriver();
-        cancelledWaitOfThePrepareRollsBackTheBooking(manager);
+        setStandbyNames("absent");
+        assertRefused(manager, LOCAL_PREPARE_STEP, "", "pgjdbc before 42.7.13");
     }
 
     @ParameterizedTest
     @EnumSource
-    void cancelledWaitForTheStandbyFailsTheCommitWithAnOldDriver(Manager manager) throws Exception {
+    void oldDriverCommitsWithoutAStandby(Manager manager) throws Exception {
         selectOldDriver();
-        cancelledWaitForTheStandbyFailsTheCommit(manager);
+        assertEquals("ok", runSteps(manager, "begin write-node enlist-database insert commit", ""));
+        assertEquals(List.of(1L, 1L), readCounters());
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -34,7 +35,13 @@ func (member *Member) startProxy() func() {
 	if len(members) == 1 {
 		return func() {}
 	}
-	listener, err := net.Listen("tcp", member.proxyAddress)
+	var listener net.Listener
+	var err error
+	// A child that was forked before the previous listener closed keeps that socket until its exec.
+	waitUntil(10*time.Second, func() bool {
+		listener, err = net.Listen("tcp", member.proxyAddress)
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
 	requireSuccess(err)
 	go member.runProxy(listener)
 	return func() { listener.Close() }

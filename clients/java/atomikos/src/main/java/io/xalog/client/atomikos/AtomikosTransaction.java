@@ -4,6 +4,7 @@ import com.atomikos.datasource.xa.XID;
 import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.recovery.TxState;
 import io.xalog.client.ManagedTransaction;
+import io.xalog.client.jdbc.EndedBranches;
 import javax.transaction.xa.Xid;
 
 /** The state of one of Atomikos's transactions. That is COMMITTED also after a one-phase commit has rolled back. */
@@ -19,7 +20,8 @@ record AtomikosTransaction(CompositeTransaction transaction) implements ManagedT
 
     @Override
     public boolean hasMixedOutcome(Exception workFailure) {
-        return transaction.getState() == TxState.HEUR_MIXED;
+        return transaction.getState() == TxState.HEUR_MIXED
+                || EndedBranches.findRefusal(transaction.getCompositeCoordinator()) != null;
     }
 
     @Override

@@ -4,12 +4,15 @@ import com.atomikos.datasource.xa.XAResourceTransaction;
 import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
+import io.xalog.client.jdbc.EndedBranches;
 import io.xalog.client.jdbc.HibernateFactories;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.PostgresDecisions;
+import io.xalog.client.jdbc.PostgresTransactions;
 import io.xalog.client.jdbc.SupportedResources;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
 
@@ -38,12 +41,28 @@ record BranchResources(CoordinatorImp coordinator, Map<XAResourceTransaction, XA
         }
     }
 
-    /** Throws IllegalStateException if the branches must not commit together. Must follow the synchronizations. */
-    void checkTransaction() {
-        List<XAResource> resources = List.copyOf(coordinator.getParticipants()).stream()
+    private List<XAResource> listResources() {
+        return List.copyOf(coordinator.getParticipants()).stream()
                 .filter(XAResourceTransaction.class::isInstance)
                 .map(branch -> getResource((XAResourceTransaction) branch))
                 .toList();
+    }
+
+    /** Must precede the rollback of a transaction that has prepared no branch. */
+    void recordEndedBranches() {
+        List<XAResource> resources = listResources().stream().filter(Objects::nonNull).toList();
+        if (SupportedResources.hasXalogResource(resources)) {
+            try {
+                resources.forEach(PostgresTransactions::checkNotIdle);
+            } catch (IllegalStateException failure) {
+                EndedBranches.recordFailure(coordinator, failure);
+            }
+        }
+    }
+
+    /** Throws IllegalStateException if the branches must not commit together. Must follow the synchronizations. */
+    void checkTransaction() {
+        List<XAResource> resources = listResources();
         SupportedResources.checkTransaction(resources, AtomikosResource.SUPPORTED_POOL);
         PostgresDecisions.prepareForVotes(resources);
         HibernateFactories.checkNoneClosed(factoryCloseCount, resources);

@@ -73,6 +73,9 @@ final class CoordinatorObserver implements FSMEnterListener {
     public void preEnter(FSMEnterEvent event) {
         CoordinatorImp coordinator = (CoordinatorImp) event.getSource();
         findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::restoreResources);
+        if (event.getState() == TxState.ABORTING && coordinator.getState() == TxState.ACTIVE) {
+            findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::recordEndedBranches);
+        }
         if (event.getState().isOneOf(TxState.HEUR_HAZARD, TxState.HEUR_MIXED)) {
             UnknownCompletion.wrapSynchronizations(coordinator);
             if (coordinator.getState() == TxState.ABORTING) {

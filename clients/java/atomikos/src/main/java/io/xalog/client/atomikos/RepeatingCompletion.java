@@ -1,7 +1,10 @@
 package io.xalog.client.atomikos;
 
 import com.atomikos.icatch.CompositeTransaction;
+import com.atomikos.icatch.HeurMixedException;
+import com.atomikos.icatch.RollbackException;
 import com.atomikos.recovery.TxState;
+import io.xalog.client.jdbc.EndedBranches;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -10,7 +13,8 @@ import java.util.Set;
 
 /**
  * Repeats a commit or rollback that has raced with setRollbackOnly. Atomikos then throws before its first step, and
- * leaves the transaction open. The second call rolls it back.
+ * leaves the transaction open. The second call rolls it back. It also reports the rollback of one of the
+ * {@link EndedBranches} as a mixed outcome.
  */
 record RepeatingCompletion(CompositeTransaction target) implements InvocationHandler {
     private static final Set<String> COMPLETION_NAMES = Set.of("commit", "rollback");
@@ -26,6 +30,16 @@ record RepeatingCompletion(CompositeTransaction target) implements InvocationHan
                 ? handler.target : value;
     }
 
+    private void checkCompleteRollback(RollbackException rollback) throws HeurMixedException {
+        IllegalStateException refusal = EndedBranches.findRefusal(target.getCompositeCoordinator());
+        if (refusal != null) {
+            HeurMixedException failure = new HeurMixedException();
+            failure.initCause(refusal);
+            failure.addSuppressed(rollback);
+            throw failure;
+        }
+    }
+
     @Override
     public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
         // Atomikos's comparisons accept only its own class.
@@ -35,6 +49,9 @@ record RepeatingCompletion(CompositeTransaction target) implements InvocationHan
             try {
                 return method.invoke(target, targetArguments);
             } catch (InvocationTargetException exception) {
+                if (exception.getCause() instanceof RollbackException rollback) {
+                    checkCompleteRollback(rollback);
+                }
                 if (isRepeated || !(exception.getCause() instanceof IllegalStateException)
                         || !COMPLETION_NAMES.contains(method.getName()) || target.getState() != TxState.MARKED_ABORT) {
                     throw exception.getCause();

@@ -4,6 +4,7 @@ import static io.xalog.client.jdbc.PostgresBranches.callMethod;
 import static io.xalog.client.jdbc.PostgresBranches.hasState;
 import static io.xalog.client.jdbc.PostgresBranches.listConnections;
 
+import io.xalog.client.jdbc.EndedBranches.EndedBranchException;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -24,7 +25,7 @@ public final class PostgresTransactions {
     }
 
     /** Throws IllegalStateException if resource has a branch whose connection is outside a transaction. */
-    static void checkNotIdle(XAResource resource) {
+    public static void checkNotIdle(XAResource resource) {
         if (PostgresBranches.listDriverResources(resource).anyMatch(driver -> !PostgresBranches.hasNoBranch(driver)
                 && listConnections(driver).anyMatch(connection -> hasState(connection, "IDLE"))
                 && beginsAtStart(driver))) {
@@ -98,7 +99,7 @@ public final class PostgresTransactions {
     }
 
     private static IllegalStateException buildRefusal() {
-        return new IllegalStateException("an SQL COMMIT or ROLLBACK has ended the transaction's PostgreSQL branch, or"
+        return new EndedBranchException("an SQL COMMIT or ROLLBACK has ended the transaction's PostgreSQL branch, or"
                 + " RESET ALL has cleared " + MARKER_NAME + "; some of its statements may have committed alone, so"
                 + " check them, and run such SQL outside the JTA transaction");
     }

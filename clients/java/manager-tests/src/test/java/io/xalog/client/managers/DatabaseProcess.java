@@ -32,11 +32,14 @@ import io.agroal.api.security.NamePrincipal;
 import io.agroal.api.transaction.TransactionIntegration;
 import io.agroal.narayana.NarayanaTransactionIntegration;
 import io.xalog.client.NodeFixture;
+import io.xalog.client.Retries;
+import io.xalog.client.RetryableFailures;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import io.xalog.client.XalogXid;
 import io.xalog.client.managers.ForwardingResource.Readable;
 import io.xalog.client.narayana.AgroalIntegration;
+import io.xalog.client.narayana.NarayanaRecoveryHelper;
 import io.xalog.testing.HookResource;
 import jakarta.transaction.HeuristicMixedException;
 import jakarta.transaction.RollbackException;
@@ -55,12 +58,14 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.sql.ConnectionEventListener;
 import javax.sql.XAConnection;
@@ -165,6 +170,10 @@ final class DatabaseProcess {
             runBeforeCompletion(() -> runStep(step.substring("interpose-".length())));
             return;
         }
+        if (step.startsWith("retry:")) {
+            runWithOneConflict(step.substring("retry:".length()).split(","));
+            return;
+        }
         if (step.startsWith("sql:")) {
             statement.execute(step.substring("sql:".length()).replace('~', ' '));
             return;
@@ -222,6 +231,8 @@ final class DatabaseProcess {
             case "close-pool-in-commit" -> transaction.enlistResource(new HookResource(null, this::startPoolClose));
             case "wait-for-pool-close" -> poolCloser.join();
             case "crash-in-commit" -> transaction.enlistResource(new HookResource(null, HookResource.CRASH));
+            case "crash-in-prepare" -> transaction.enlistResource(new HookResource(HookResource.CRASH, null));
+            case "finish-first-scan" -> NarayanaRecoveryHelper.finishFirstScan();
             case "disconnect" -> terminateOtherConnections();
             case "register-databases" -> registerDatabases();
             case "disconnect-in-commit" ->
@@ -345,6 +356,22 @@ final class DatabaseProcess {
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown step " + step);
         }
+    }
+
+    /** Runs steps in a transaction under Retries. The first attempt then rolls back with a retryable failure. */
+    private void runWithOneConflict(String[] steps) throws Exception {
+        AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            runStep("begin");
+            for (String step : steps) {
+                runStep(step);
+            }
+            if (isFirstAttempt.getAndSet(false)) {
+                manager.rollback();
+                throw RetryableFailures.createFailure();
+            }
+            manager.commit();
+        });
     }
 
     /** Atomikos scans them in this order. The first refuses each login. */

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A statement or a lost connection ends PostgreSQL's transaction without the manager's knowledge. */
 class DatabaseStatementTest extends DatabaseFixture {
     private static final String ENDED_BRANCH_TEXT = "an SQL COMMIT or ROLLBACK";
+    /** The bracket precedes the outermost exception. */
+    private static final String MIXED_OUTCOME = "[jakarta.transaction.HeuristicMixedException";
 
     @ParameterizedTest
     @CsvSource({"NARAYANA,begin write-node enlist-database insert sql:ROLLBACK",
@@ -26,8 +28,56 @@ class DatabaseStatementTest extends DatabaseFixture {
     void statementThatEndsTheBranchRollsBackTheBooking(Manager manager, String steps) throws Exception {
         String result = runSteps(manager, steps + " commit", "");
         assertEquals(List.of(0L, 0L), readCounters());
-        assertContains(ROLLBACK, result);
+        assertContains(MIXED_OUTCOME, result);
         assertContains(ENDED_BRANCH_TEXT, result);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NARAYANA,create-agroal-pool begin write-node borrow-from-agroal insert sql:COMMIT",
+        "NARAYANA,create-agroal-pool begin write-node borrow-from-agroal insert sql:END insert set-rollback-only",
+        "ATOMIKOS,begin write-node borrow-from-atomikos insert sql:COMMIT",
+        "ATOMIKOS,begin write-node borrow-from-atomikos insert sql:END set-rollback-only"})
+    void commitAfterACommitStatementReportsAMixedOutcome(Manager manager, String steps) throws Exception {
+        String result = runSteps(manager, steps + " commit", "");
+        assertContains(MIXED_OUTCOME, result);
+        assertContains(ENDED_BRANCH_TEXT, result);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', value = {"NARAYANA;create-agroal-pool retry:write-node,borrow-from-agroal;COMMIT",
+        "NARAYANA;create-agroal-pool retry:write-node,borrow-from-agroal;COMMIT~AND~CHAIN",
+        "ATOMIKOS;borrow-from-atomikos close-connection retry:write-node,borrow-again-from-atomikos;COMMIT"})
+    void bookingWithACommitStatementIsNotRetried(Manager manager, String steps, String sql) throws Exception {
+        assertContains("XalogException", runSteps(manager, steps + ",insert,sql:" + sql + ",close-connection", ""));
+        assertEquals(1, readCounters().get(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', value = {"NARAYANA;create-agroal-pool retry:write-node,borrow-from-agroal",
+        "ATOMIKOS;borrow-from-atomikos close-connection retry:write-node,borrow-again-from-atomikos"})
+    void bookingWithoutACommitStatementIsRetried(Manager manager, String steps) throws Exception {
+        assertEquals("ok", runSteps(manager, steps + ",insert,close-connection", ""));
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    @Test
+    void knownBugDisconnectionIsAMixedOutcomeUnderAtomikos() throws Exception {
+        String result = runSteps(
+                Manager.ATOMIKOS, "begin write-node borrow-from-atomikos disconnect catch-insert-error commit", "");
+        assertEquals(List.of(0L, 0L), readCounters());
+        expectFailure("atomikos-reports-disconnection-as-mixed", () -> assertContains("[" + ROLLBACK, result));
+    }
+
+    @Test
+    void knownBugShortRunLeavesTheDatabaseOrphan() throws Exception {
+        // The default of 20 s exceeds a short run too, except on a loaded machine.
+        jvmOptions.add("-Dtest.orphanSafetyIntervalMillis=600000");
+        assertEquals("crashed",
+                runSteps("create-agroal-pool begin write-node borrow-from-agroal insert crash-in-prepare commit"));
+        assertEquals(1, queryCount("pg_prepared_xacts"));
+        assertEquals("ok", runSteps("create-agroal-pool close-pool finish-first-scan"));
+        long preparedCount = queryCount("pg_prepared_xacts");
+        expectFailure("short-run-leaves-database-orphan", () -> assertEquals(0, preparedCount));
     }
 
     @ParameterizedTest

@@ -33,7 +33,8 @@ enum Manager {
             System.setProperty("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
             System.setProperty("RecoveryEnvironmentBean.periodicRecoveryPeriod", "1");
             System.setProperty("RecoveryEnvironmentBean.recoveryBackoffPeriod", "1");
-            System.setProperty("JTAEnvironmentBean.orphanSafetyInterval", "1000");
+            System.setProperty("JTAEnvironmentBean.orphanSafetyInterval",
+                    System.getProperty("test.orphanSafetyIntervalMillis", "1000"));
             if (!Boolean.getBoolean(OMIT_REGISTRATION_PROPERTY)) {
                 NarayanaRecoveryHelper.registerClients(clients.toArray(new XalogClient[0]));
             }

@@ -6,9 +6,12 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.internal.arjuna.coordinator.ReaperWorkerThread;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import io.xalog.client.jdbc.EndedBranches;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.PostgresTransactions;
 import io.xalog.client.jdbc.SupportedResources;
+import jakarta.transaction.HeuristicMixedException;
+import jakarta.transaction.HeuristicRollbackException;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
@@ -110,6 +113,49 @@ final class GuardedTransaction extends TransactionImple {
         }
     }
 
+    /** A rollback skips the synchronizations' checks. Must precede that of resource, whose branch is unprepared. */
+    private void recordEndedBranch(XAResource resource) {
+        if (!markedResources.isEmpty() && SupportedResources.hasXalogResource(checkedResources)) {
+            try {
+                PostgresTransactions.checkNotIdle(resource);
+                markedResources.stream().filter(marked -> marked == resource)
+                        .forEach(PostgresTransactions::checkMarker);
+            } catch (IllegalStateException failure) {
+                EndedBranches.recordFailure(action, failure);
+            }
+        }
+    }
+
+    @Override
+    public void commit()
+            throws RollbackException, HeuristicMixedException, HeuristicRollbackException, SystemException {
+        try {
+            super.commit();
+        } catch (RollbackException rollback) {
+            checkCompleteRollback(rollback);
+            throw rollback;
+        }
+    }
+
+    @Override
+    protected void commitAndDisassociate()
+            throws RollbackException, HeuristicMixedException, HeuristicRollbackException, SystemException {
+        try {
+            super.commitAndDisassociate();
+        } catch (RollbackException rollback) {
+            checkCompleteRollback(rollback);
+            throw rollback;
+        }
+    }
+
+    private void checkCompleteRollback(RollbackException rollback) throws HeuristicMixedException {
+        EndedBranches.recordFailure(action, rollback.getCause());
+        IllegalStateException refusal = EndedBranches.findRefusal(action);
+        if (refusal != null) {
+            throw (HeuristicMixedException) new HeuristicMixedException(refusal.getMessage()).initCause(rollback);
+        }
+    }
+
     /** Beside xalog, limits the XA calls of the connections that are not Agroal's, which registers its own timeouts. */
     private void addDirectTimeouts() throws SystemException {
         if (checkedResources.size() < 2 || getStatus() != Status.STATUS_ACTIVE
@@ -138,6 +184,7 @@ final class GuardedTransaction extends TransactionImple {
             resources.add(resource);
             SupportedResources.checkTransaction(resources, EnlistmentCheck.SUPPORTED_POOL);
         } catch (IllegalStateException refusal) {
+            EndedBranches.recordFailure(action, refusal);
             action.preventCommit();
             throw refusal;
         }
@@ -177,6 +224,9 @@ final class GuardedTransaction extends TransactionImple {
             }
         } else {
             xaCallTimeouts.forEach(XaCallTimeout::setTimeout);
+            if (flags == XAResource.TMFAIL) {
+                recordEndedBranch(resource);
+            }
         }
         super.endAssociation(xid, resource, flags, nextState);
     }

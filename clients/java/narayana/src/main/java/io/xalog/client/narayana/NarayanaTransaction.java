@@ -5,6 +5,7 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.jta.xa.XATxConverter;
 import com.arjuna.ats.jta.xa.XidImple;
 import io.xalog.client.ManagedTransaction;
+import io.xalog.client.jdbc.EndedBranches;
 import jakarta.transaction.HeuristicMixedException;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -29,9 +30,12 @@ record NarayanaTransaction(BasicAction action) implements ManagedTransaction {
         };
     }
 
-    /** The status is then ABORTED, and only the exception tells. */
+    /** The status is then ABORTED, and only the exception or EndedBranches tells. */
     @Override
     public boolean hasMixedOutcome(Exception workFailure) {
+        if (EndedBranches.findRefusal(action) != null) {
+            return true;
+        }
         return Stream.<Throwable>iterate(workFailure, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSE_COUNT)
                 .anyMatch(HeuristicMixedException.class::isInstance);

@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.managers.EmbeddedSources.createEmbeddedSource;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -32,8 +33,7 @@ import io.agroal.api.security.NamePrincipal;
 import io.agroal.api.transaction.TransactionIntegration;
 import io.agroal.narayana.NarayanaTransactionIntegration;
 import io.xalog.client.NodeFixture;
-import io.xalog.client.Retries;
-import io.xalog.client.RetryableFailures;
+import io.xalog.client.RetriedSteps;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import io.xalog.client.XalogXid;
@@ -58,22 +58,18 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.sql.ConnectionEventListener;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
 import javax.transaction.xa.XAResource;
-import org.apache.derby.jdbc.EmbeddedXADataSource;
 import org.apache.tomcat.dbcp.dbcp2.managed.BasicManagedDataSource;
-import org.h2.jdbcx.JdbcDataSource;
 import org.hibernate.SessionFactory;
 import org.junit.jupiter.api.function.Executable;
 import org.postgresql.Driver;
@@ -171,7 +167,7 @@ final class DatabaseProcess {
             return;
         }
         if (step.startsWith("retry:")) {
-            runWithOneConflict(step.substring("retry:".length()).split(","));
+            RetriedSteps.runSteps(manager, step.substring("retry:".length()).split(","), this::runStep);
             return;
         }
         if (step.startsWith("sql:")) {
@@ -356,22 +352,6 @@ final class DatabaseProcess {
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown step " + step);
         }
-    }
-
-    /** Runs steps in a transaction under Retries. The first attempt then rolls back with a retryable failure. */
-    private void runWithOneConflict(String[] steps) throws Exception {
-        AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
-        Retries.runTransaction(Duration.ofMinutes(1), () -> {
-            runStep("begin");
-            for (String step : steps) {
-                runStep(step);
-            }
-            if (isFirstAttempt.getAndSet(false)) {
-                manager.rollback();
-                throw RetryableFailures.createFailure();
-            }
-            manager.commit();
-        });
     }
 
     /** Atomikos scans them in this order. The first refuses each login. */
@@ -680,18 +660,6 @@ final class DatabaseProcess {
     private static XAResource createProxy(XAResource target) {
         return (XAResource) Proxy.newProxyInstance(DatabaseProcess.class.getClassLoader(),
                 new Class<?>[] {XAResource.class}, (proxy, method, arguments) -> method.invoke(target, arguments));
-    }
-
-    private static XADataSource createEmbeddedSource(String step) {
-        if (step.endsWith("h2")) {
-            JdbcDataSource h2Source = new JdbcDataSource();
-            h2Source.setURL("jdbc:h2:mem:refused");
-            return h2Source;
-        }
-        EmbeddedXADataSource derbySource = new EmbeddedXADataSource();
-        derbySource.setDatabaseName("memory:refused");
-        derbySource.setCreateDatabase("create");
-        return derbySource;
     }
 
     private static void runBeforeCompletion(Executable action) {

@@ -314,7 +314,7 @@ pub async fn run(Arguments { path, prefix, last_committed, transfer }: Arguments
         && saved.find_mismatch(&progress, &clients).is_none()
     {
         for (path, store) in paths.iter().zip(saved.stores.values()) {
-            withdraw_file(path, store.totals.byte_count)?;
+            withdraw_file(path, store.totals.byte_count, &progress_file)?;
         }
     }
     if is_fleet { check_directory_unused(&path) } else { check_path_unused(&path) }?;

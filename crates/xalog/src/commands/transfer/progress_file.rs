@@ -62,7 +62,7 @@ impl ProgressFile {
         }
     }
 
-    fn check_ownership(&self) -> Result<()> {
+    pub fn check_ownership(&self) -> Result<()> {
         if self.lock_current_file().with_context(|| format!("cannot lock {:?}", self.path))? {
             return Ok(());
         }

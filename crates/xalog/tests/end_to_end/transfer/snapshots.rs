@@ -243,21 +243,25 @@ async fn changes_prints_the_position_of_a_quiet_prefix() {
     assert_eq!(node.run_command(&arguments).parse_json()["changes"][0]["key"], "tariff/1");
 }
 
+fn kill_export_before_progress_deletion(node: &TestNode, path: &str, progress_path: &str) {
+    let mut command = Command::new("strace");
+    command.args([
+        "--trace=/unlink",
+        "--inject=/unlink:error=EIO:signal=KILL",
+        "--trace-path",
+        progress_path,
+    ]);
+    command.args([EXECUTABLE, "export", path, "--endpoint", &node.process.get_endpoint()]);
+    assert_eq!(command.output().unwrap().status.code(), None);
+}
+
 #[tokio::test]
 #[ignore = "needs root and strace"]
 async fn an_export_that_is_killed_after_it_has_named_its_file_can_be_repeated() {
     let node = TestNode::start();
     try_put(&node.create_client(), "key", "value").await.unwrap();
     let [path, progress_path] = ["rows", "rows.partial.progress"].map(|name| get_path(&node, name));
-    let mut command = Command::new("strace");
-    command.args([
-        "--trace=/unlink",
-        "--inject=/unlink:error=EIO:signal=KILL",
-        "--trace-path",
-        &progress_path,
-    ]);
-    command.args([EXECUTABLE, "export", &path, "--endpoint", &node.process.get_endpoint()]);
-    assert_eq!(command.output().unwrap().status.code(), None);
+    kill_export_before_progress_deletion(&node, &path, &progress_path);
     let read_rows = || fs::read_to_string(&path).unwrap();
     assert_eq!(read_rows().trim_end(), format_row("key", "value"));
 
@@ -267,4 +271,19 @@ async fn an_export_that_is_killed_after_it_has_named_its_file_can_be_repeated() 
     assert_eq!(read_rows().trim_end(), format_row("key", "value"));
     assert!(!Path::new(&progress_path).exists());
     node.run_command(&["export", &path]).assert_failure(2, "it is complete");
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn a_second_export_does_not_rename_the_published_file_of_a_running_one() {
+    let node = TestNode::start();
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    let [path, progress_path] = ["rows", "rows.partial.progress"].map(|name| get_path(&node, name));
+    kill_export_before_progress_deletion(&node, &path, &progress_path);
+    // A run that is about to delete its progress file still has this lock.
+    let file = fs::File::open(&path).unwrap();
+    file.lock().unwrap();
+    let output = node.run_command(&["export", &path]);
+    assert_eq!(read_rows(&path), [format_row("key", "value")]);
+    output.assert_failure(1, "another export is writing");
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use xalog_platform::file_system::{FileSystem, OsFileSystem};
 
 use crate::{
-    commands::transfer::{append_suffix, get_parent_directory},
+    commands::transfer::{append_suffix, get_parent_directory, progress_file::ProgressFile},
     exit_status::ExitStatus,
     private_files::build_private_file_options,
 };
@@ -91,8 +91,13 @@ pub fn publish_file(path: &Path) -> Result<()> {
 }
 
 /// Reverses [`publish_file`], if an interrupted run has published `path` with `length` bytes.
-pub fn withdraw_file(path: &Path, length: u64) -> Result<()> {
+pub fn withdraw_file(path: &Path, length: u64, progress_file: &ProgressFile) -> Result<()> {
     if path.metadata().is_ok_and(|metadata| metadata.len() == length) && !get_partial_path(path).exists() {
+        // A run holds this lock until it has deleted its progress file, after which `path` is its result.
+        let file =
+            File::options().append(true).open(path).with_context(|| format!("cannot open {path:?}"))?;
+        file.try_lock().with_context(|| format!("another export is writing {path:?}"))?;
+        progress_file.check_ownership()?;
         fs::rename(path, get_partial_path(path)).with_context(|| format!("cannot rename {path:?}"))?;
     }
     Ok(())

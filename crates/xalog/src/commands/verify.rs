@@ -24,6 +24,7 @@ use xalog_replication::ReplicationError;
 
 use super::fleet_backup::{FleetDirectory, FleetManifest, StoreEntry};
 use crate::{
+    arguments::ExplicitFlags,
     exit_status::{ExitStatus, find_exit_status},
     output::{create_byte_progress_bar, escape_bytes, insert_json_bytes, print_line},
 };
@@ -36,6 +37,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 /// or dead values are. A backup must also be one that `xalog restore` accepts.
 #[derive(Args)]
 pub struct Arguments {
+    #[command(flatten)]
+    explicit_flags: ExplicitFlags,
     /// A directory that no process has open
     #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     #[arg(required_unless_present_any = ["backup_directory", "archive"])]
@@ -189,8 +192,12 @@ fn check_listed_branches(store: &OfflineStore, manifest: &FleetManifest, entry: 
 }
 
 pub async fn run(
-    Arguments { data_directory, backup_directory, archive, threads, json }: Arguments,
+    Arguments { explicit_flags, data_directory, backup_directory, archive, threads, json }: Arguments,
 ) -> Result<()> {
+    if backup_directory.is_some() || archive.is_some() {
+        explicit_flags
+            .refuse_flag("data_directory", "--backup-directory or --archive names what is verified")?;
+    }
     if let Some(url) = archive {
         return super::archive::verify_archive(&url, json).await;
     }

@@ -261,6 +261,10 @@ async fn a_flag_that_a_command_would_ignore_is_refused() {
         .assert_failure(2, "--endpoints does not apply");
     run_xalog(&["restore", "--plan=plan.json", "--backup-directory=backup", "--data-directory", path_text])
         .assert_failure(2, "--backup-directory does not apply");
+    for flag in ["--backup-directory=backup", "--archive=file:///archive"] {
+        run_xalog(&["verify", flag, "--data-directory", path_text])
+            .assert_failure(2, "--data-directory does not apply");
+    }
     // A member's environment has the variable for `serve`.
     let mut command = std::process::Command::new(EXECUTABLE);
     assert!(

@@ -9,7 +9,7 @@ Three members on 4 GiB ext4 loop devices hold 1.1 GB of rows, which 4,000 commit
 
 ## Decision
 
-A minority never slows the majority. The cleaner and the limits of writes follow the best write quorum alone. One predicate, `can_spare_follower`, says that a write quorum confirms batches without a follower, and follows the cleaner at least as well. Such a follower's pins take only spare space, and its [catch-up is paced](refill.md). An expired pin fails no background transfer: it continues with a later snapshot. The one exception is [a bounded pause of the cleaner](bugs/follower-never-rejoins-full-group.md), on a volume that has no space for a pin.
+A minority never slows the majority. The cleaner and the limits of writes follow the best write quorum alone. One predicate, `can_spare_follower`, says that a write quorum confirms batches without a follower, and follows the cleaner at least as well. Such a follower's pins take only spare space, and its [catch-up is paced](refill.md). An expired pin fails no background transfer: it continues with a later snapshot.
 
 ### A vote without a copy
 

@@ -265,12 +265,7 @@ impl Session<'_> {
             let job = move || {
                 Ok(directory.read_batches_and_tip(sent_tip.next_batch, end, MAX_CHUNK_SIZE as usize)?)
             };
-            let (batches, tip) =
-                run_blocking(&replicator.member.environment, job).await.inspect_err(|_| {
-                    if !log.get_manifest().segments.contains_key(&sent_tip.next_batch.segment) {
-                        self.pause_cleaning_if_space_is_low();
-                    }
-                })?;
+            let (batches, tip) = run_blocking(&replicator.member.environment, job).await?;
             sender.lock().send_batches(batches.into(), tip.unwrap_or(sent_tip));
         }
     }
@@ -279,13 +274,9 @@ impl Session<'_> {
     fn record_confirmation(&self, tip: LogTip, stream: &AppendStream) -> bool {
         self.replicator.state.modify(|state| {
             let is_near = state.has_batches_after(tip);
-            if is_near {
-                state.end_cleaning_pause(self.task_number);
-            }
             self.change_follower(state, |follower| {
                 (follower.confirmed_tip, follower.highest_tip) = (Some(tip), Some(tip));
                 follower.confirmed_round = stream.confirmed_round;
-                follower.first_file_loss_time.take_if(|_| is_near);
             });
             stream.sender.lock().offer_empty_append(state.sent_tip);
             is_near

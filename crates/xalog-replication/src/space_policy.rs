@@ -3,21 +3,17 @@
 //!
 //! A minority never slows the majority. The cleaner and the limits of writes follow the best write quorum. A follower
 //! for which [`ReplicatorState::can_spare_follower`] holds gets only spare space and bandwidth, and nothing waits for
-//! it, except during a [`CleaningPause`]. See `journal/slow-follower.md`.
+//! it. See `journal/slow-follower.md`.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tokio::time::Instant;
 use xalog_engine::RESERVED_INODE_COUNT;
 use xalog_log::{IndexSize, Manifest, ReplicaSpace, SegmentId};
 
 use crate::{
     replicator::{FollowerState, ReplicatorState},
     space_report::SpaceReport,
-    tuning::{
-        CLEANING_TIME_PER_PAUSE_TIME, FREE_BYTES_PER_OUTPUT_BYTE, MAX_CLEANING_PAUSE,
-        MIN_OUTPUT_RESERVE_LIMIT,
-    },
+    tuning::{FREE_BYTES_PER_OUTPUT_BYTE, MIN_OUTPUT_RESERVE_LIMIT},
 };
 
 /// The rest of a follower's reserved inodes is for tables, head segments and the installation.
@@ -80,16 +76,6 @@ fn list_output_lengths(manifest: &Manifest, first_segment: SegmentId) -> impl It
     let later_segments =
         manifest.segments.range(first_segment..).take_while(move |(segment, _)| **segment < next_output);
     later_segments.filter(|(segment, _)| !segment.is_head()).map(|(_, length)| u64::from(*length))
-}
-
-/// A nearly full volume has no space for a pin, and its cleaner removes the files that a catch-up needs. While the cleaner
-/// is paused they stay without one, and only the new batches take space.
-#[derive(Clone, Copy)]
-pub struct CleaningPause {
-    /// Of the follower for which the cleaner waits.
-    task_number: u64,
-    start_time: Instant,
-    end_time: Instant,
 }
 
 /// A copy of what the leader knows, so that an estimate holds no lock that the writer needs.
@@ -204,27 +190,7 @@ impl ReplicatorState {
 
     /// The cleaner waits for a write quorum, so that quorum's copies can always be updated without being discarded.
     pub fn permits_cleaning(&self, manifest: &Manifest) -> bool {
-        self.cleaning_pause.is_none_or(|pause| Instant::now() >= pause.end_time)
-            && self.is_write_quorum(|follower| follower.follows_cleaner(manifest))
-    }
-
-    /// Returns false, without any effect, if the previous pause is too recent.
-    pub fn start_cleaning_pause(&mut self, task_number: u64) -> bool {
-        let start_time = Instant::now();
-        let is_permitted = self.cleaning_pause.is_none_or(|pause| {
-            start_time >= pause.end_time + (pause.end_time - pause.start_time) * CLEANING_TIME_PER_PAUSE_TIME
-        });
-        if is_permitted {
-            self.cleaning_pause =
-                Some(CleaningPause { task_number, start_time, end_time: start_time + MAX_CLEANING_PAUSE });
-        }
-        is_permitted
-    }
-
-    pub fn end_cleaning_pause(&mut self, task_number: u64) {
-        if let Some(pause) = self.cleaning_pause.as_mut().filter(|pause| pause.task_number == task_number) {
-            pause.end_time = pause.end_time.min(Instant::now());
-        }
+        self.is_write_quorum(|follower| follower.follows_cleaner(manifest))
     }
 
     /// Whether a write quorum confirms batches without the follower at `address`, and follows the cleaner at least as well.

@@ -27,10 +27,6 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Further behind than this, parallel copies of whole files are faster than the stream of batches.
 pub const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
-/// On a nearly full volume, the cleaner waits at most this long for the last round of a catch-up.
-pub const MAX_CLEANING_PAUSE: Duration = Duration::from_secs(5);
-/// It then runs for this multiple of the pause, which bounds the cost of a follower that is too slow in any case.
-pub const CLEANING_TIME_PER_PAUSE_TIME: u32 = 20;
 /// A follower that lags further is sent batches from the disk.
 pub const MAX_QUEUE_BYTES: usize = 2 * MAX_UNCONFIRMED_BYTES;
 /// Before a session starts again, or repeats one of its steps.

@@ -7,15 +7,11 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use xalog_log::{Location, LogTip};
 
 use crate::{
-    append_stream::AppendSender,
-    control::ReplicationPlan,
-    space_policy::{CleaningBudget, CleaningPause},
-    space_report::SpaceReport,
-    tuning::MAX_QUEUE_BYTES,
+    append_stream::AppendSender, control::ReplicationPlan, space_policy::CleaningBudget,
+    space_report::SpaceReport, tuning::MAX_QUEUE_BYTES,
 };
 
 #[derive(Default)]
@@ -38,8 +34,6 @@ pub struct FollowerState {
     pub session_error: Option<String>,
     /// The catch-ups in a row that a slow write has ended.
     pub write_timeout_count: u32,
-    /// When the cleaner first removed a file that it lacked, since the queue last had all batches that it lacks.
-    pub first_file_loss_time: Option<Instant>,
     pub checkpoint_error: Option<String>,
     /// This process has installed a checkpoint of this leader.
     pub has_index: bool,
@@ -74,8 +68,6 @@ pub struct ReplicatorState {
     pub(super) awaits_first_batch: bool,
     /// The furthest that a write quorum has confirmed, in any sessions.
     pub durable_tip: Option<LogTip>,
-    /// The latest.
-    pub cleaning_pause: Option<CleaningPause>,
 }
 
 impl ReplicatorState {
@@ -90,7 +82,6 @@ impl ReplicatorState {
             synced_tip: sent_tip,
             awaits_first_batch: false,
             durable_tip: None,
-            cleaning_pause: None,
         }
     }
 

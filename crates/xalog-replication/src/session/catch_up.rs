@@ -116,7 +116,6 @@ impl Session<'_> {
         }
         let install_file_set = async {
             if !self.stage_files(transfer, files, Some(&pin.segments), transfer_progress).await? {
-                self.pause_cleaning_if_space_is_low();
                 fail!(Refused, "{SLOW_FOLLOWER_MESSAGE}");
             }
             transfer.install_file_set(file_set.clone()).await?;

@@ -164,23 +164,6 @@ impl Session<'_> {
         }
     }
 
-    /// For a follower that lacks a file which its pin could not keep. With more free space the pin had a budget, and the
-    /// follower is too slow. A burst of writes ends by itself, and so causes no pause.
-    pub(super) fn pause_cleaning_if_space_is_low(&self) {
-        let engine = &self.replicator.engine;
-        self.update(|follower| {
-            follower.first_file_loss_time = follower.first_file_loss_time.or(Some(Instant::now()))
-        });
-        let first_loss_time = self.inspect(|follower| follower.first_file_loss_time);
-        if first_loss_time.is_some_and(|time| time.elapsed() >= SLOW_TRANSFER_DURATION)
-            && engine.get_available_bytes()
-                < 2 * UNPINNED_SEGMENT_COUNT * engine.get_log().get_target_segment_size()
-            && self.replicator.state.lock().start_cleaning_pause(self.task_number)
-        {
-            tracing::info!(address = self.address, "pausing the cleaner, so that a follower can catch up");
-        }
-    }
-
     pub(super) async fn limit_pin_during<T>(&self, pin: &StorePin, step: impl Future<Output = T>) -> T {
         let enforce_budgets = || {
             self.replicator.engine.enforce_table_budget(pin);

@@ -246,11 +246,11 @@ fn a_follower_that_lags_deletes_its_tables_to_make_room_on_a_separate_index_volu
 }
 
 /// Returns false for `STORAGE_FULL`.
-async fn try_commit(engine: &Engine, name: String, operation: Operation) -> bool {
+pub async fn try_commit(engine: &Engine, name: String, operation: Operation) -> bool {
     try_commit_all(engine, name, vec![operation]).await
 }
 
-async fn try_commit_all(engine: &Engine, name: String, operations: Vec<Operation>) -> bool {
+pub async fn try_commit_all(engine: &Engine, name: String, operations: Vec<Operation>) -> bool {
     let xid = Xid { global_transaction_id: name.into_bytes(), ..Xid::default() };
     let (request, client) = (build_execute(xid, operations, Completion::Commit), "client".into());
     match timeout(DEADLOCK_TIMEOUT, engine.handle_durably(request, &client)).await.expect("a commit hangs") {

@@ -193,6 +193,34 @@ async fn rollbacks_of_a_resolver_leave_the_reserve_for_deletes() {
     check_deletes_after_conditional_rollbacks(RollbackCondition::UnlessVoted).await;
 }
 
+async fn check_deletes_after_restarts_and_rollbacks(condition: RollbackCondition) {
+    let mut node = create_node(8 << 20);
+    let row_count = fill_with_rows(&node).await;
+    for restart_count in 0..25 {
+        send_until_refused(&node, async |node, name| {
+            let xid = to_xid(&name.replacen('x', &char::from(b'A' + restart_count).to_string(), 1));
+            let request = RollbackRequest { xid, condition: condition.into(), ..Default::default() };
+            node.send_rollback(request).await.is_ok()
+        })
+        .await;
+        node = node.lose_power().await;
+    }
+    delete_rows(&node, 0..row_count / 2).await;
+    commit_when_admitted(&node, "after", put("after", "value")).await;
+}
+
+/// An open bug: see `journal/bugs/refused-bookings-consume-the-reserve.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is refused")]
+async fn restarts_do_not_give_a_resolver_the_reserve_for_deletes() {
+    check_deletes_after_restarts_and_rollbacks(RollbackCondition::UnlessVoted).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarts_do_not_give_an_owner_the_reserve_for_deletes() {
+    check_deletes_after_restarts_and_rollbacks(RollbackCondition::UnlessFenced).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_resolver_can_exclude_a_vote_after_other_rollbacks_of_unknown_xids_are_refused() {
     let node = create_node(8 << 20);

@@ -33,8 +33,8 @@ It waited for the operator. [The cleaner's budget](filled-mirror-cannot-take-cle
 
 ## What remains
 
-Each has an expected failure in `followers/space.rs`.
+Each has an expected failure in `followers/space.rs`. A fix was attempted only for the first. The other two were only analysed, so nothing shows that they cannot be fixed.
 
 - **The inode of a deleted file is free until the reserve is refilled.** On ext4 the refill usually won that race. XFS frees the inode later, and the other process took it. `rows_can_be_deleted_after_another_process_has_taken_the_reserved_inodes_of_the_only_follower` shows the effect. Renaming each deleted or replaced file into the reserve and truncating it was built, and passed 3 of 3 runs on each file system. It was not kept: a deletion preserves a small file for a reader that has it open, whereas that reader could now get the bytes of the next file that uses the inode. No run showed that.
-- **Several hundred segments a second** use up the reserve, because the node applies a report only every 100 ms, and the snapshot then needs every segment that the node has written meanwhile. In simulation, 32 concurrent writers of one segment each left 25 reserved inodes, and 50 or more stopped the store. The test is `the_only_follower_keeps_inodes_for_a_file_set_if_the_leader_opens_hundreds_of_segments_a_second`. No fix was built.
-- **A mirror exits if it loses its last inode during an installation.** That now needs a reserve that is already nearly empty. No fix was built: by reading, a `manifest.tmp` that is created before the commit can be consumed by the allocation of a spare segment, and a wait after the commit holds the lock that votes need. The test is `a_follower_that_loses_its_last_inode_during_an_installation_keeps_running`.
+- **Several hundred segments a second** use up the reserve, because the node applies a report only every 100 ms, and the snapshot then needs every segment that the node has written meanwhile. In simulation, 32 concurrent writers of one segment each left 25 reserved inodes, and 50 or more stopped the store. The test is `the_only_follower_keeps_inodes_for_a_file_set_if_the_leader_opens_hundreds_of_segments_a_second`. No fix was attempted.
+- **A mirror exits if it loses its last inode during an installation.** That now needs a reserve that is already nearly empty. No fix was attempted. Two were rejected by reading alone: a `manifest.tmp` that is created before the commit can be consumed by the allocation of a spare segment, and a wait after the commit holds the lock that votes need. The test is `a_follower_that_loses_its_last_inode_during_an_installation_keeps_running`.

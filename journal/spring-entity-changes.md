@@ -30,6 +30,7 @@ A transaction that has written to a store commits only if **it has itself saved*
 | Entity | Baseline |
 |---|---|
 | Detached from the request by a rollback | Its stored values when that transaction began |
+| [The result of an inner merge](bugs/inner-save-returns-detached-copy.md) of a request's entity | Its values at that commit |
 | Suspended, and a writing outer transaction will flush it | Its values when the inner transaction began |
 | Suspended otherwise, or loaded into a suspended `EntityManager` meanwhile | Its stored values |
 

@@ -14,7 +14,8 @@ import java.util.function.UnaryOperator;
 import org.springframework.orm.jpa.EntityManagerHolder;
 
 /**
- * The entities that rollbacks have detached from a request's EntityManager, and that its caller may still change.
+ * The entities that rollbacks have detached from a request's EntityManager, and the copies that inner merges of its
+ * entities have returned. The caller may still change both.
  * Except for {@link #addStates}, the methods must run on the request's thread.
  */
 final class DetachedEntities {
@@ -26,6 +27,8 @@ final class DetachedEntities {
     private final List<EntityState> states = new ArrayList<>();
     /** The baselines of managed entities whose changes an inner transaction has saved, until their next flush. */
     private final Map<Object, EntityState> savedStates = new IdentityHashMap<>();
+    /** Maps each result of an inner merge in states to the instance that was merged. */
+    private final Map<Object, Object> originalsByCopy = new IdentityHashMap<>();
     /** What the rollback of a transaction that has no other tracking would detach, or null. */
     private final AtomicReference<Supplier<List<EntityState>>> unwatchedStates = new AtomicReference<>();
     private final AtomicReference<LazyLoads> lazyLoads = new AtomicReference<>();
@@ -53,6 +56,25 @@ final class DetachedEntities {
 
     void addStates(Supplier<List<EntityState>> supplier) {
         pendingStates.add(supplier);
+    }
+
+    /** copyState has the committed values of the result of an inner transaction's merge of original. */
+    void addMergeResult(EntityState copyState, Object original) {
+        if (originalsByCopy.putIfAbsent(copyState.entity(), original) == null) {
+            getMutableStates().add(copyState);
+        }
+    }
+
+    /** Returns null unless entity is the result of an inner merge. */
+    EntityState findMergeResult(Object entity) {
+        return !originalsByCopy.containsKey(entity) ? null
+                : states.stream().filter(state -> state.entity() == entity).findFirst().orElse(null);
+    }
+
+    /** A change to a mutable value that a merge's result shares with its original is checked only in the original. */
+    void updateSharedBaselines() {
+        replaceStates(state -> originalsByCopy.containsKey(state.entity())
+                ? state.captureCurrentValues(state.listSharedProperties(originalsByCopy.get(state.entity()))) : state);
     }
 
     /** Adds the entities that context has now, if the next transaction that it joins rolls back. */

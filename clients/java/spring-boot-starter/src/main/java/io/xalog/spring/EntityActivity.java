@@ -81,9 +81,9 @@ final class EntityActivity {
 
     /**
      * trackedStates has the entities that precede the transaction. newStateLookup returns the state of one that it
-     * has since loaded into a suspended EntityManager, or null. suspendedEntityLookup returns a row's instance in
-     * such an EntityManager, or null. mergeListener gets each unmanaged entity before its merge, with its tracked
-     * state or null.
+     * has since loaded into a suspended EntityManager or got from an inner merge, or null. suspendedEntityLookup
+     * returns a row's instance in such an EntityManager, or null. mergeListener gets each unmanaged entity before its
+     * merge, with its tracked state or null.
      */
     EntityActivity(Supplier<List<EntityState>> trackedStates, Function<Object, EntityState> newStateLookup,
             Function<Row, Object> suspendedEntityLookup, BiConsumer<Object, EntityState> mergeListener) {
@@ -390,6 +390,11 @@ final class EntityActivity {
         return merge == null || writers.size() > 2 || !writers.contains(merge.copyState.entity())
                 || Stream.of(merge.state, merge.copyState).flatMap(merged -> merged.listChanges().stream())
                         .anyMatch(name -> !callbackProperties.contains(new Property(state.getRow().entityType, name)));
+    }
+
+    /** The current state of the result of the latest merge of state's entity, which must have been merged. */
+    EntityState captureMergeResult(EntityState state) {
+        return latestMerges.get(state.entity()).copyState.captureCurrentState();
     }
 
     boolean hasMerged(EntityState state) {

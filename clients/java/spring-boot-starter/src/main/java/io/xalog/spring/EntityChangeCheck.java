@@ -205,7 +205,9 @@ final class EntityChangeCheck {
         }
 
         private EntityState findNewState(Object entity) {
-            return suspendedManagers.stream().map(manager -> manager.captureStoredState(entity))
+            return Stream.concat(suspendedManagers.stream().map(manager -> manager.captureStoredState(entity)),
+                    listKnownHolders().stream().map(DetachedEntities::getInstance)
+                            .map(entities -> entities.findMergeResult(entity)))
                     .filter(Objects::nonNull).findFirst().orElse(null);
         }
 
@@ -254,10 +256,7 @@ final class EntityChangeCheck {
          * would save its changes to the controller's entities. manager has no owner, so no flush of them need follow.
          */
         private void checkControllerEntities(SuspendedManager manager) {
-            TransactionEntities outer = parent;
-            while (outer != null && !outer.initialStates.containsKey(manager.holder)) {
-                outer = outer.parent;
-            }
+            TransactionEntities outer = findRequestTransaction(manager);
             for (EntityState state : outer == null ? List.<EntityState>of() : manager.listStates()) {
                 Set<String> names = new TreeSet<>(activity.getLatestState(state).listChanges());
                 EntityState storedState = names.isEmpty() ? null : manager.captureStoredState(state.entity());
@@ -272,6 +271,25 @@ final class EntityChangeCheck {
                         + state.entity().getClass().getName() + "." + Collections.min(names) + ", in an entity of the"
                         + " request's suspended EntityManager; load or merge the entity inside the inner transaction");
             }
+        }
+
+        /** Returns the outer transaction that manager precedes, or null if manager is not the request's. */
+        private TransactionEntities findRequestTransaction(SuspendedManager manager) {
+            TransactionEntities outer = parent;
+            while (outer != null && !outer.initialStates.containsKey(manager.holder)) {
+                outer = outer.parent;
+            }
+            return outer;
+        }
+
+        /** The commit detaches the result of a merge, which the caller may use instead of the request's entity. */
+        private void trackMergeResults(SuspendedManager manager) {
+            DetachedEntities entities = DetachedEntities.getInstance(manager.holder);
+            Stream.concat(manager.listStates().stream(), entities.listStates().stream()).filter(activity::hasMerged)
+                    .forEach(state -> {
+                        EntityState copyState = activity.captureMergeResult(state);
+                        commitActions.add(() -> entities.addMergeResult(copyState, state.entity()));
+                    });
         }
 
         private static boolean hasEntity(List<EntityState> states, Object entity) {
@@ -354,9 +372,10 @@ final class EntityChangeCheck {
                     + " updated in another copy; load the entity inside the transaction that changes it");
             for (EntityManagerHolder holder : listKnownHolders()) {
                 DetachedEntities entities = DetachedEntities.getInstance(holder);
+                entities.updateSharedBaselines();
                 if (hasWrites) {
-                    checkStates(entities.listStates(), "a rollback earlier in this request has detached",
-                            "merge it there");
+                    checkStates(entities.listStates(), "a rollback earlier in this request has detached, or that an"
+                            + " inner merge has returned", "merge it there");
                 }
                 if (activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(entities.listStates());
@@ -389,6 +408,9 @@ final class EntityChangeCheck {
                     // write to a store, an outer transaction may assign the property, as under Spring's own managers.
                     markOutdatedProperties(state, () -> manager.owner == null ? activity.getLatestState(state)
                             : manager.captureStoredState(state.entity()), hasWrites);
+                }
+                if (activity.hasSavedChanges() && findRequestTransaction(manager) != null) {
+                    trackMergeResults(manager);
                 }
                 if (manager.owner == null && activity.hasSavedChanges()) {
                     Map<EntityState, EntityState> savedStates = captureSavedStates(manager.listStates());

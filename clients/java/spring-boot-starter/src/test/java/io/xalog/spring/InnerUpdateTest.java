@@ -280,19 +280,75 @@ class InnerUpdateTest extends EntityFixture {
                 "journal/bugs/outer-rollback-drops-inner-change.md appears to be fixed");
     }
 
-    @Test
-    void knownBugBookingDropsItsChangeToTheResultOfAnInnerMerge() throws Throwable {
+    private static Voyage mergeInInnerTransaction(Request request, Voyage voyage) {
+        AtomicReference<Voyage> result = new AtomicReference<>(voyage);
+        commitWork(request, () -> result.updateAndGet(request.getCurrentManager()::merge));
+        return result.get();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void bookingThatDropsItsChangeToTheResultOfAnInnerMergeIsRefused(int mergeCount) throws Throwable {
         runJpaRequest(request -> {
             AtomicReference<Voyage> voyage = new AtomicReference<>(request.findVoyage(1));
-            runAfterCommit(request,
-                    () -> commitWork(request, () -> voyage.updateAndGet(request.getCurrentManager()::merge)));
-            bookSlot(request, () -> {
+            for (int index = 0; index < mergeCount; index++) {
+                runAfterCommit(request, () -> voyage.set(mergeInInnerTransaction(request, voyage.get())));
+            }
+            assertRefused("Voyage.slots", () -> bookSlot(request, () -> {
                 voyage.get().slots++;
+                request.manager().flush();
+            }));
+        });
+        assertSlots(0, 0, 0, 0);
+    }
+
+    @Test
+    void bookingIsNotUndoneByAMergeOfTheResultOfAnInnerMerge() throws Throwable {
+        runJpaRequest(request -> {
+            AtomicReference<Voyage> voyage = new AtomicReference<>(request.findVoyage(1));
+            commitWork(request, () -> voyage.set(mergeInInnerTransaction(request, voyage.get())));
+            bookCopy(request);
+            assertRefused("Voyage.slots", () -> commitWork(request, () -> request.manager().merge(voyage.get())));
+        });
+        assertSlots(1, 1, 0, 0);
+    }
+
+    @Test
+    void knownBugBookingDropsItsChangeToAnAssociationOfTheResultOfAnInnerMerge() throws Throwable {
+        runJpaRequest(request -> {
+            AtomicReference<Shipment> shipment = new AtomicReference<>(request.manager().find(Shipment.class, 1));
+            runAfterCommit(request, () -> commitWork(request,
+                    () -> Hibernate.initialize(shipment.updateAndGet(request.getCurrentManager()::merge).booking)));
+            bookSlot(request, () -> {
+                shipment.get().booking.markBooked();
                 request.manager().flush();
             });
         });
-        assertThrows(AssertionError.class, () -> assertSlots(1, 1, 0, 0),
-                "journal/bugs/inner-save-returns-detached-copy.md appears to be fixed");
+        assertThrows(AssertionError.class, () -> assertOutcome(1, "booked"),
+                "journal/bugs/inner-save-drops-association-change.md appears to be fixed");
+    }
+
+    @Test
+    void outerBookingMayMergeTheResultOfAnInnerMerge() throws Throwable {
+        runJpaRequest(request -> bookSlot(request, () -> {
+            request.findVoyage(2).slots++;
+            request.manager().flush();
+            Voyage copy = mergeInInnerTransaction(request, request.findVoyage(1));
+            copy.slots++;
+            request.manager().merge(copy);
+        }));
+        assertSlots(1, 1, 1, 0);
+    }
+
+    @Test
+    void bookingMayChangeAValueThatItsEntitySharesWithTheResultOfAnInnerMerge() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            commitWork(request, () -> commitWork(request, () -> request.getCurrentManager().merge(shipment)));
+            bookSlot(request, () -> shipment.seal[0]++);
+        });
+        assertEquals(1, plainTemplate.queryForObject("SELECT version FROM shipments", Integer.class));
+        assertSlots(1, 0, 0, 0);
     }
 
     @Test

@@ -258,7 +258,8 @@ final class EntityChangeCheck {
         private void checkControllerEntities(SuspendedManager manager) {
             TransactionEntities outer = findRequestTransaction(manager);
             for (EntityState state : outer == null ? List.<EntityState>of() : manager.listStates()) {
-                Set<String> names = new TreeSet<>(activity.getLatestState(state).listChanges());
+                // The transaction may have saved the owning side of an inverse association.
+                Set<String> names = new TreeSet<>(activity.getLatestState(state).listOwnedChanges());
                 EntityState storedState = names.isEmpty() ? null : manager.captureStoredState(state.entity());
                 if (storedState == null || hasEntity(manager.states, state.entity())
                         && !hasEntity(outer.initialStates.get(manager.holder).get(), state.entity())) {

@@ -143,6 +143,11 @@ interface EntityState {
         return Set.of();
     }
 
+    /** Like {@link #listChanges}, without inverse associations and embeddables that are empty instead of null. */
+    default Set<String> listOwnedChanges() {
+        return Set.of();
+    }
+
     /**
      * Those of names that the entity has loaded, and whose value in copy differs from the baseline of reference.
      * Both belong to this row. A null copy differs in each property.

@@ -122,22 +122,6 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         return isEmpty() ? null : new LazyLoads(this);
     }
 
-    List<Object> listProxies() {
-        try {
-            return Stream.ofNullable(session.getPersistenceContextInternal().getEntityHoldersByKey())
-                    .flatMap(holders -> holders.values().stream()).map(holder -> holder.getProxy())
-                    .filter(Objects::nonNull).toList();
-        } catch (LinkageError missingMethod) {
-            return List.of();
-        }
-    }
-
-    /** They have no stored values, and so no state. */
-    List<Map.Entry<Object, EntityEntry>> listReadOnlyEntries() {
-        return Stream.of(session.getPersistenceContextInternal().reentrantSafeEntityEntries())
-                .filter(pair -> pair.getValue().getStatus() == Status.READ_ONLY).toList();
-    }
-
     /** The entities and proxies to which the loaded values of entity refer. */
     static List<Object> listReferences(EntityPersister persister, Object entity) {
         Object[] values = persister.getValues(entity);
@@ -302,6 +286,14 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
         }
 
         @Override
+        public Set<String> listOwnedChanges() {
+            Object[] values = mapping.persister.getValues(entity);
+            return listNames(index -> mapping.isChanged(index, values[index], baseline[index])
+                    && !mapping.isInverse(index) && !(baseline[index] == null
+                            && isStoredAs(mapping.copyProperty(index, values[index]), null)));
+        }
+
+        @Override
         public Set<String> listOutdatedProperties(Set<String> names, EntityState reference, Object copy) {
             Object[] values = mapping.persister.getValues(entity);
             Object[] copyValues = copy == null ? null : mapping.persister.getValues(copy);
@@ -447,6 +439,12 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
             }
             return types[index] instanceof BasicType<?> && !types[index].isMutable() ? PropertyKind.IMMUTABLE
                     : PropertyKind.COPIED;
+        }
+
+        /** Whether the property is an association that another property or entity writes. */
+        boolean isInverse(int index) {
+            return kinds[index] == PropertyKind.CASCADING || types[index] instanceof CollectionType type
+                    && persister.getFactory().getMappingMetamodel().getCollectionDescriptor(type.getRole()).isInverse();
         }
 
         /** A column may round a time or a floating-point number, and a trigger often sets a time. */

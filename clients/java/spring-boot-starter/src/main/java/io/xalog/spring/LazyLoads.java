@@ -8,8 +8,11 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.hibernate.engine.spi.EntityEntry;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.engine.spi.Status;
 import org.hibernate.persister.entity.EntityPersister;
@@ -36,13 +39,29 @@ final class LazyLoads {
     /** Must run when the transaction begins. Ends an earlier recording of context. */
     LazyLoads(HibernateEntities context) {
         this.context = context;
-        initialReferences = new ArrayList<>(context.listProxies());
-        context.listReadOnlyEntries().forEach(pair -> {
+        initialReferences = new ArrayList<>(listProxies(context.session()));
+        listReadOnlyEntries(context.session()).forEach(pair -> {
             initialReferences.add(pair.getKey());
             readOnlyEntities.put(pair.getKey(), pair.getValue().getPersister());
         });
         initialSupplier = context.captureStoredStates();
         RECORDINGS.put(context.session(), this);
+    }
+
+    private static List<Object> listProxies(SessionImplementor session) {
+        try {
+            return Stream.ofNullable(session.getPersistenceContextInternal().getEntityHoldersByKey())
+                    .flatMap(holders -> holders.values().stream()).map(holder -> holder.getProxy())
+                    .filter(Objects::nonNull).toList();
+        } catch (LinkageError missingMethod) {
+            return List.of();
+        }
+    }
+
+    /** They have no stored values, and so no state. */
+    private static List<Map.Entry<Object, EntityEntry>> listReadOnlyEntries(SessionImplementor session) {
+        return Stream.of(session.getPersistenceContextInternal().reentrantSafeEntityEntries())
+                .filter(pair -> pair.getValue().getStatus() == Status.READ_ONLY).toList();
     }
 
     static void recordLoad(SessionImplementor session, Object entity) {

@@ -1,6 +1,8 @@
 package io.xalog.spring;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.xalog.spring.JpaConfigurations.GeneratedIdentifier;
 import jakarta.persistence.CascadeType;
@@ -158,6 +160,30 @@ class CollectionChangeTest extends EntityFixture {
             assertRefused("new elements of " + Cart.class.getName() + "." + path, () -> commitMerge(request, cart));
         }));
         assertRowCount(expectedCount, table);
+    }
+
+    @Test
+    void hookMayAddASavedElementToAnInverseCollection() throws Throwable {
+        runCartRequest((request, cart) -> {
+            assertEquals(1, cart.items.size());
+            runAfterCommit(request,
+                    () -> commitWork(request, () -> request.getCurrentManager().persist(cart.addItem())));
+        });
+        assertRowCount(2, "items");
+    }
+
+    @Test
+    void knownBugInnerMergeAfterASavedElementOfItsOwnCopyIsRefused() throws Throwable {
+        runCartRequest((request, cart) -> {
+            assertEquals(1, cart.items.size());
+            Runnable save = () -> {
+                request.getCurrentManager().persist(request.getCurrentManager().find(Cart.class, 1).addItem());
+                request.getCurrentManager().merge(cart);
+            };
+            assertThrows(AssertionError.class,
+                    () -> assertDoesNotThrow(() -> runAfterCommit(request, () -> commitWork(request, save))),
+                    "journal/bugs/inner-save-beside-saved-child-is-refused.md appears to be fixed");
+        });
     }
 
     @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.xalog.spring.JpaConfigurations.Address;
+import io.xalog.spring.JpaConfigurations.Document;
 import io.xalog.spring.JpaConfigurations.Invoice;
 import io.xalog.spring.JpaConfigurations.Season;
 import io.xalog.spring.JpaConfigurations.Shipment;
@@ -231,6 +233,45 @@ class InnerUpdateTest extends EntityFixture {
             }
         });
         assertSlots(0, 0, 0, 0);
+    }
+
+    private long addPermitAfterCommit(boolean isPersisted) throws Throwable {
+        runJpaRequest(request -> {
+            Voyage voyage = request.findVoyage(1);
+            runAfterCommit(request, () -> commitWork(request, () -> {
+                voyage.permit = new Document();
+                voyage.permit.permitted = request.findVoyage(1);
+                if (isPersisted) {
+                    request.getCurrentManager().persist(voyage.permit);
+                }
+            }));
+        });
+        return plainTemplate.queryForObject("SELECT count(*) FROM documents WHERE permitted_id = 1", long.class);
+    }
+
+    @Test
+    void hookMayAddASavedChildToTheControllersEntity() throws Throwable {
+        assertEquals(1, addPermitAfterCommit(true));
+    }
+
+    @Test
+    void knownBugHookDropsAnUnsavedChildOfTheControllersEntity() throws Throwable {
+        long permitCount = addPermitAfterCommit(false);
+        assertThrows(AssertionError.class, () -> assertEquals(1, permitCount),
+                "journal/bugs/inner-transaction-drops-cascaded-child.md appears to be fixed");
+    }
+
+    @Test
+    void hookMayCreateAnEmptyEmbeddableInTheControllersEntity() throws Throwable {
+        plainTemplate.update("UPDATE shipments SET city = NULL");
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            runAfterCommit(request, () -> commitWork(request, () -> {
+                shipment.address = new Address();
+                request.findVoyage(1).slots++;
+            }));
+        });
+        assertSlots(0, 1, 0, 0);
     }
 
     @Test

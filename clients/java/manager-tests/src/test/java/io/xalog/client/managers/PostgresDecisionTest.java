@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -92,6 +93,28 @@ class PostgresDecisionTest extends DatabaseFixture {
     @EnumSource
     void localRoleBehindAPoolerIsRefused(Manager manager) throws Exception {
         assertRefused(manager, buildSqlStep("SET LOCAL ROLE tenant"), simulatePooler(), "SET ROLE behind");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void knownBugDefaultRoleBehindAPoolerIsRefused(Manager manager) throws Exception {
+        String urlParameters = simulatePooler();
+        runStatements("ALTER ROLE application SET role = tenant");
+        String result = runSteps(manager, "begin write-node enlist-database insert commit", urlParameters);
+        expectFailure("default-role-behind-pooler-is-refused", () -> assertEquals("ok", result));
+        ApplicationFixture.assertContains("SET ROLE behind", result);
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void knownBugUnreadableRoleCatalogFailsTheBooking(Manager manager) throws Exception {
+        runStatements("CREATE ROLE application LOGIN IN ROLE pg_write_all_data",
+                "REVOKE SELECT ON pg_catalog.pg_roles FROM public");
+        String result = runSteps(manager, "begin write-node enlist-database insert commit", "&user=application");
+        expectFailure("unreadable-catalog-fails-every-booking", () -> assertEquals("ok", result));
+        ApplicationFixture.assertContains("pg_roles", result);
+        assertEquals(List.of(0L, 0L), readCounters());
     }
 
     @ParameterizedTest

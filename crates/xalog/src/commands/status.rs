@@ -223,7 +223,7 @@ fn check_member_timelines(nodes: &[(&str, &NodeStatus)]) -> anyhow::Result<()> {
 /// Detects an ignored restore whose members are down, which [`check_member_timelines`] cannot. The fleet check compares
 /// the cut's other stores. A store that has voted may serve an earlier restore of the same cut.
 ///
-/// `unreachable_address` is a listed member that has not answered.
+/// `unreachable_address` is a listed member that has not answered, or whose history is unknown.
 fn check_expected_cut(
     nodes: &[(&str, &NodeStatus)],
     unreachable_address: Option<&str>,
@@ -242,8 +242,8 @@ fn check_expected_cut(
             format!("{endpoint} has voted since a restore of it, which may be an earlier one")
         }
         (None, Some(address)) => format!(
-            "{address} does not answer, and may have a later restore of it, which a store before `xalog finalize-upgrade` \
-             cannot exclude. Omit that address only if it was not restored"
+            "{address} has not caught up or does not answer, and may have a later restore of it, which a store before \
+             `xalog finalize-upgrade` cannot exclude. Omit that address only if it was not restored"
         ),
         (None, None) if stores.is_empty() => "no listed store serves it".into(),
         (None, None) => return Ok(()),
@@ -456,10 +456,13 @@ pub async fn run(
         check_unique_stores(&endpoints, &results)?;
         check_member_timelines(&nodes)?;
         if let Some(cut_id) = &restored_cut {
-            let unreachable_address = endpoints
-                .iter()
-                .zip(&results)
-                .find_map(|(address, result)| result.is_err().then(|| address.trim()));
+            // A restored member reports no point while it starts, nor while it joins with release 0.3.0.
+            let has_known_history = |status: &NodeStatus| {
+                status.point.is_some() || matches!(status.state(), NodeState::Following | NodeState::Electing)
+            };
+            let unreachable_address = endpoints.iter().zip(&results).find_map(|(address, result)| {
+                (!result.as_ref().is_ok_and(has_known_history)).then(|| address.trim())
+            });
             check_expected_cut(&nodes, unreachable_address, cut_id)?;
         }
         check_restored_cuts(nodes.into_iter(), unchecked_endpoint, &waive_store, &options).await

@@ -148,6 +148,16 @@ async fn a_finished_restore_can_be_repeated_until_its_store_has_served() {
 }
 
 #[tokio::test]
+async fn the_rehearsal_of_one_store_refuses_the_decision_flags_of_a_fleet() {
+    let mut fixture = Fixture::start();
+    try_put(&fixture.node.create_client(), "key", "value").await.unwrap();
+    fixture.back_up().assert_success();
+    for flag in ["--presume-abort", "--presume-commit"] {
+        fixture.restore("rehearsal", &["--rehearsal", flag]).assert_failure(4, "no complete fleet backup");
+    }
+}
+
+#[tokio::test]
 async fn no_command_overwrites_data_that_its_source_lacks() {
     let mut fixture = Fixture::start();
     let client = fixture.node.create_client();

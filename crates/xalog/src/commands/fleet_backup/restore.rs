@@ -54,7 +54,11 @@ pub struct RestoreOptions<'a> {
 
 impl FleetRestoreArguments {
     pub fn has_flags(&self) -> bool {
-        self.store_id.is_some() || !self.commit.is_empty() || !self.rollback.is_empty() || self.presume_abort
+        self.store_id.is_some()
+            || !self.commit.is_empty()
+            || !self.rollback.is_empty()
+            || self.presume_abort
+            || self.presume_commit
     }
 
     /// A replacement must commit a transaction that has all of its votes, because its owner may have reported that.

@@ -5,8 +5,8 @@ use std::{fs, path::Path};
 use xalog_client::AdminClient;
 use xalog_log::{MANIFEST_FILE_NAME, Manifest, metadata_file};
 use xalog_proto::{
-    Completion, ErrorCode, GetStoreInfoRequest, KnownTimeline, RecordTimelinesRequest, RestorePhase,
-    TimelineStatus,
+    Completion, ErrorCode, GetStoreInfoRequest, KnownTimeline, NodeState, RecordTimelinesRequest,
+    RestorePhase, TimelineStatus,
 };
 
 use super::*;
@@ -873,6 +873,19 @@ async fn status_with_the_cut_needs_every_listed_member_of_a_store_of_format_4() 
             check_group().assert_failure(4, "does not answer, and may have a later restore");
         } else {
             check_group().assert_success();
+        }
+
+        // An empty member without reachable peers reports no point, like a restored member of release 0.3.0.
+        let mut empty_group = TestGroup::create(3);
+        empty_group.members[1].start().unwrap();
+        empty_group.wait_for_state(1, NodeState::Joining).await;
+        let members = [&empty_group.members[1], &group.members[1], &group.members[2]];
+        let endpoint = members.map(|member| member.get_endpoint()).join("+");
+        let result = run_xalog(&["status", "--endpoints", &endpoint, &cut_flag]);
+        if is_format_4 {
+            result.assert_failure(4, &format!("{} has not caught up", members[0].get_endpoint()));
+        } else {
+            result.assert_success();
         }
     }
 }

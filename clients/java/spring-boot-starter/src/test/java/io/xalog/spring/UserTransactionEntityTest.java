@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.opentest4j.AssertionFailedError;
 import org.springframework.core.NestedExceptionUtils;
 import org.springframework.orm.jpa.SharedEntityManagerCreator;
 import org.springframework.transaction.jta.JtaTransactionManager;
@@ -170,6 +171,81 @@ class UserTransactionEntityTest extends EntityFixture {
             getUserTransaction().commit();
         });
         assertEquals(1, readDatabaseBookingCount());
+    }
+
+    @Test
+    void knownBugInnerFailureWithoutEntitiesRefusesTheOuterBooking() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            bookVoyage(request);
+            tryInnerWork(request, () -> {
+                throw new IllegalStateException("the inner transaction fails");
+            });
+            expectFailure("inner-failure-refuses-outer-booking",
+                    () -> assertDoesNotThrow(getUserTransaction()::commit));
+        });
+        assertBookingCount(0);
+    }
+
+    @Test
+    void knownBugInnerFlushCommitsTheInsertOfAnOuterBooking() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            request.createTemplate().executeWithoutResult(status -> {
+                Voyage voyage = new Voyage();
+                voyage.id = 4;
+                request.manager().persist(voyage);
+                decrementSlots("billing");
+            });
+            tryInnerWork(request, () -> bookAndFlush(request));
+            getUserTransaction().rollback();
+        });
+        long rowCount = plainTemplate.queryForObject("SELECT count(*) FROM voyages WHERE id = 4", Long.class);
+        expectFailure("inner-flush-commits-outer-insert", () -> assertEquals(0, rowCount));
+    }
+
+    @Test
+    void knownBugInnerBookingCommitsTheFlushedChangeOfAFailedOne() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            request.createTemplate().executeWithoutResult(status -> request.findVoyage(2));
+            tryInnerWork(request, () -> {
+                bookAndFlush(request);
+                throw new IllegalStateException("the first booking fails");
+            });
+            tryInnerWork(request, () -> bookAndFlush(request));
+            getUserTransaction().rollback();
+        });
+        expectFailure("inner-booking-commits-failed-change", () -> assertBookingCount(readStoreBookingCount()));
+    }
+
+    @Test
+    void knownBugOpenStreamSendsAnInnerFlushToTheOuterConnection() throws Throwable {
+        runJpaRequest(request -> {
+            getUserTransaction().begin();
+            request.createTemplate().executeWithoutResult(status -> request.manager()
+                    .createQuery("FROM Voyage WHERE id = 2", Voyage.class).getResultStream().toList());
+            tryInnerWork(request, () -> bookAndFlush(request));
+            getUserTransaction().rollback();
+        });
+        expectFailure("open-stream-redirects-inner-flush", () -> assertBookingCount(readStoreBookingCount()));
+    }
+
+    private static void expectFailure(String bugName, Executable assertion) {
+        assertThrows(AssertionFailedError.class, assertion, "journal/bugs/" + bugName + ".md appears to be fixed");
+    }
+
+    private void bookAndFlush(Request request) {
+        bookVoyage(request);
+        request.manager().flush();
+    }
+
+    private static void tryInnerWork(Request request, Runnable work) {
+        try {
+            commitWork(request, work);
+        } catch (RuntimeException failure) {
+            // A refusal is a correct result too, so the caller checks only the stored values.
+        }
     }
 
     @Test

@@ -1,11 +1,10 @@
-# A delayed second export of the same name empties the file that the first has finished
+# A delayed second export empties the file that the first has finished
 
-Status: open
-Rank: 2
-Scripts: uploads/late-export-truncates-finished-file
+Status: fixed
+Scripts: plans/late-export-truncates-finished-file
 
-- **Found by:** a model tester, with concurrent exports and delayed system calls, on real processes.
-- **Symptom:** A second export opens the `.partial` file, and is delayed before its `flock` until the first has exited with 0. The finished file then has no rows, and the second exits with 4. A third run says that the file is complete. A fleet's export has the bug too, and so has release 0.3.0.
-- **Cause:** `OutputFile::open` checks only the link count after it has taken the lock, so it accepts a file that the first run has renamed. The truncation precedes the check of the progress file's owner.
-- **Fix:** No fix has been tried. After the lock, `OutputFile::open` could require that `partial_path` still names that inode.
-- **Test:** The script, expected to fail.
+- **Found by:** a model tester, on real processes, in 3 of 3 runs. Release 0.3.0 has it too.
+- **Symptom:** A second `export` of the same name opens the `.partial` file, and is delayed until the first has exited with 0. The finished file then has 0 of 100 rows.
+- **Cause:** After its lock, the second checked only that the file still had a link. So it accepted the renamed file, and truncated it to the length in the progress that it had read.
+- **Fix:** After the lock, the `.partial` name must still lead to that file. The tester's script then kept all rows.
+- **Test:** `an_export_that_is_delayed_before_its_lock_leaves_the_file_that_another_has_published` in `crates/xalog/tests/end_to_end/transfer/snapshots.rs`, which needs root. Without the fix, the file was empty.

@@ -1,5 +1,6 @@
 //! An export is one snapshot, of a store or of a fleet.
 
+use rustix::process::{Pid, Signal, kill_process};
 use xalog_client::{Branch, Client};
 use xalog_proto::{COORDINATOR_FORMAT_ID, StoreKey, Voter, Xid, encode_marked_context};
 
@@ -243,14 +244,10 @@ async fn changes_prints_the_position_of_a_quiet_prefix() {
     assert_eq!(node.run_command(&arguments).parse_json()["changes"][0]["key"], "tariff/1");
 }
 
-fn kill_export_before_progress_deletion(node: &TestNode, path: &str, progress_path: &str) {
+fn kill_export_at_call(node: &TestNode, path: &str, call_name: &str, call_path: &str) {
     let mut command = Command::new("strace");
-    command.args([
-        "--trace=/unlink",
-        "--inject=/unlink:error=EIO:signal=KILL",
-        "--trace-path",
-        progress_path,
-    ]);
+    command.args([format!("--trace={call_name}"), format!("--inject={call_name}:error=EIO:signal=KILL")]);
+    command.args(["--follow-forks", "--trace-path", call_path]);
     command.args([EXECUTABLE, "export", path, "--endpoint", &node.process.get_endpoint()]);
     assert_eq!(command.output().unwrap().status.code(), None);
 }
@@ -261,7 +258,7 @@ async fn an_export_that_is_killed_after_it_has_named_its_file_can_be_repeated() 
     let node = TestNode::start();
     try_put(&node.create_client(), "key", "value").await.unwrap();
     let [path, progress_path] = ["rows", "rows.partial.progress"].map(|name| get_path(&node, name));
-    kill_export_before_progress_deletion(&node, &path, &progress_path);
+    kill_export_at_call(&node, &path, "/unlink", &progress_path);
     let read_rows = || fs::read_to_string(&path).unwrap();
     assert_eq!(read_rows().trim_end(), format_row("key", "value"));
 
@@ -279,11 +276,33 @@ async fn a_second_export_does_not_rename_the_published_file_of_a_running_one() {
     let node = TestNode::start();
     try_put(&node.create_client(), "key", "value").await.unwrap();
     let [path, progress_path] = ["rows", "rows.partial.progress"].map(|name| get_path(&node, name));
-    kill_export_before_progress_deletion(&node, &path, &progress_path);
+    kill_export_at_call(&node, &path, "/unlink", &progress_path);
     // A run that is about to delete its progress file still has this lock.
     let file = fs::File::open(&path).unwrap();
     file.lock().unwrap();
     let output = node.run_command(&["export", &path]);
     assert_eq!(read_rows(&path), [format_row("key", "value")]);
     output.assert_failure(1, "another export is writing");
+}
+
+#[tokio::test]
+#[ignore = "needs root and strace"]
+async fn an_export_that_is_delayed_before_its_lock_leaves_the_file_that_another_has_published() {
+    let node = TestNode::start();
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    let [path, partial_path, trace_path] =
+        ["rows", "rows.partial", "trace"].map(|name| get_path(&node, name));
+    kill_export_at_call(&node, &path, "write", &partial_path);
+    let mut command = Command::new("strace");
+    command.args(["--daemonize", "--follow-forks", "--trace=/open", "--inject=/open:signal=STOP:when=1"]);
+    command.args(["--output", &trace_path, "--trace-path", &partial_path, EXECUTABLE, "export", &path]);
+    command.args(["--endpoint", &node.process.get_endpoint()]);
+    let delayed_export = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let is_stopped = async || fs::read_to_string(&trace_path).is_ok_and(|trace| trace.contains("stopped by"));
+    wait_until("the delayed export has opened its file", is_stopped).await;
+    node.run_command(&["export", &path]).assert_success();
+    kill_process(Pid::from_child(&delayed_export), Signal::CONT).unwrap();
+    let output = delayed_export.wait_with_output().unwrap();
+    assert_eq!(read_rows(&path), [format_row("key", "value")]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("renamed or deleted"), "{output:?}");
 }

@@ -74,7 +74,11 @@ impl OutputFile {
         let file = file.with_context(|| format!("cannot create {partial_path:?}"))?;
         file.try_lock().with_context(|| format!("another export is writing {partial_path:?}"))?;
         let metadata = file.metadata()?;
-        anyhow::ensure!(metadata.nlink() > 0, "another export has just deleted {partial_path:?}");
+        // Until the lock, another export could publish this file as its result.
+        anyhow::ensure!(
+            partial_path.metadata().is_ok_and(|named| named.ino() == metadata.ino()),
+            "another export has just renamed or deleted {partial_path:?}"
+        );
         if metadata.nlink() > 1 {
             let message =
                 format!("{partial_path:?} has another hard link; replace it by a copy, or delete it");

@@ -34,7 +34,11 @@ public final class PostgresDecisions {
             SELECT CASE WHEN has_standby AND current_setting('client_min_messages') = 'error' THEN 'messages'
                 WHEN has_standby AND ? = 'true' THEN 'driver'
                 WHEN pg_backend_pid()::text = ? THEN 'none'
-                WHEN current_user <> session_user
+                ELSE 'pooler' END
+            FROM (SELECT current_setting('synchronous_standby_names') <> '' AS has_standby) AS server""";
+    /** A separate query, because the server requires the right to read each view that a query names. */
+    private static final String UNSAFE_POOLER_SETTING_SQL = """
+            SELECT CASE WHEN current_user <> session_user
                     AND NOT (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = session_user) THEN 'role'
                 WHEN has_standby AND (SELECT setting <> '0' OR reset_val <> '0' FROM pg_catalog.pg_settings
                     WHERE name = 'statement_timeout') THEN 'timeout'
@@ -72,7 +76,8 @@ public final class PostgresDecisions {
                 !PostgresBranches.listDriverResources(resource).allMatch(PostgresTransactions::beginsAtStart));
         boolean hasTimeout = PostgresBranches.setXaCallTimeout(resource);
         try {
-            switch (readRow(connection, UNSAFE_SETTING_SQL, hidesWarnings, getLoginProcessId(connection))[0]) {
+            String result = readRow(connection, UNSAFE_SETTING_SQL, hidesWarnings, getLoginProcessId(connection))[0];
+            switch (result.equals("pooler") ? readRow(connection, UNSAFE_POOLER_SETTING_SQL)[0] : result) {
                 case "driver" -> throw UnsupportedResources.buildRefusal(
                         "pgjdbc before 42.7.13 beside a synchronous PostgreSQL standby",
                         "it hides that a prepare or commit has not reached the standby",

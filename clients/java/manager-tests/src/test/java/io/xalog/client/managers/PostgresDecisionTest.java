@@ -108,13 +108,12 @@ class PostgresDecisionTest extends DatabaseFixture {
 
     @ParameterizedTest
     @EnumSource
-    void knownBugUnreadableRoleCatalogFailsTheBooking(Manager manager) throws Exception {
+    void directConnectionNeedsNoRightToReadTheRoleCatalog(Manager manager) throws Exception {
         runStatements("CREATE ROLE application LOGIN IN ROLE pg_write_all_data",
-                "REVOKE SELECT ON pg_catalog.pg_roles FROM public");
+                "REVOKE SELECT ON pg_catalog.pg_roles, pg_catalog.pg_settings FROM public");
         String result = runSteps(manager, "begin write-node enlist-database insert commit", "&user=application");
-        expectFailure("unreadable-catalog-fails-every-booking", () -> assertEquals("ok", result));
-        ApplicationFixture.assertContains("pg_roles", result);
-        assertEquals(List.of(0L, 0L), readCounters());
+        assertEquals("ok", result);
+        assertEquals(List.of(1L, 1L), readCounters());
     }
 
     @ParameterizedTest

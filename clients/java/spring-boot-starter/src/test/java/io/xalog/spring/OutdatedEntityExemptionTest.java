@@ -40,15 +40,6 @@ class OutdatedEntityExemptionTest extends EntityFixture {
         return plainTemplate.queryForObject(sql, Integer.class);
     }
 
-    /** Passes while the bug in journal/bugs/BUG_NAME.md refuses action, which should commit. */
-    private static void expectFalseRefusal(String bugName, String propertyName, Executable action) {
-        try {
-            assertRefused(propertyName, action);
-        } catch (AssertionError failure) {
-            throw new AssertionError("journal/bugs/" + bugName + ".md appears to be fixed", failure);
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void outdatedEntityMayBeDeleted(boolean isInOneTransaction) throws Throwable {

@@ -169,3 +169,31 @@ The model-written check passed on 4f4dd4b, and on 6f77c22 with 1,147,523 request
 A first run on 6f77c22 failed: a member died of SIGHUP while the check had it stopped with SIGSTOP. The shell that had started the run in the background exited in that same second.
 Two `sleep` processes reproduce it: the stopped one dies of SIGHUP, and the running one survives. So it is not a fault of xalog, and it probably explains the unexplained signals of
 [an earlier review](one-sync-review.md) too. The passing run used the same seed, in the foreground.
+
+## The check after 0.3.0
+
+A model that wrote none of the fixes ran an earlier model's checker in Go, outside the repository, with the fault injectors of `recordcheck/`. Each run has one store, 8 clients, segments of 1 MiB and 90 to 170 s of faults. The binaries were optimized, and the 32 cores had a load average above 100 for much of the time.
+All runs but one used mutual TLS and access rules, which changed under load. Members were killed, terminated, paused and partitioned, lost power or their index, and had their volumes filled. Three runs also wiped or reverted disks. An upgrade starts on the real 0.3.0, switches binaries in both directions, and runs `finalize-upgrade` under faults.
+
+| Code | Runs | Responses | Commits | Faults | Power losses; full volumes | New violations |
+|---|---|---|---|---|---|---|
+| `74112de6` | 8, with 1 to 5 voters | 845,629 | 72,799 | 458 | 114; 36 | 0 |
+| `74112de6` | 7 upgrades, with 1 to 5 voters | 1,075,594 | 108,690 | 419 | 48; 38 | 0 |
+| `46873cfe` | 6, with 1, 2, 3 and 5 voters; one upgrade | 689,373 | 56,240 | 276 | 45; 15 | 0 |
+
+Two transactions met [an open bug](bugs/repeated-prepare-hides-commit.md), which the checker counts and permits. Five attempts were discarded for faults of the harness: in three, another process's mount namespace kept a volume shut down.
+
+**Checked:** the five promises, by a state model of each XID, with renames, fences, releases and expiry. Strict serializability within a store, counters, scans and snapshots, by a replay in the feed's order. That the feed has each commit once, that every member's reads are current, that `log/` alone gives the same store, that full volumes serve decisions, and that another application can use no key or listed branch.
+
+**Not checked:** transactions across stores under these faults, the shipped clients, JTA, backups, archives, imports, damaged files, wrong clocks, torn sectors and the target scale. The checker accepts every `HISTORY_EXPIRED`, which ended one consumer in 13 runs with a history of at most 60 MiB; another had the whole feed in every run. It requires no reason for `OVERLOADED` or `STORAGE_FULL` of new work, and permits two known bugs of 0.3.0 for requests that reached that binary.
+
+**The check can fail.** It rejected each of 8 falsified records (a value, a flag, a fence, a rename, an expiry, a feed, a listing and a snapshot), and passed the same load unchanged. With `fsync` and `fdatasync` made no-ops, it reported lost records after a power loss.
+
+Separate scripts tested five late changes on `74112de6`:
+
+| Change | Test | Result |
+|---|---|---|
+| `a3c7cce4`, owners of renamed branches | 28 kinds of vote, before and after a failover and an index rebuild | Outside a series, no outcome was shown to another application or counted as its decision. In an unclaimed series a refused vote has no owner, [as is known](bugs/unused-xids-belong-to-their-first-user.md) |
+| `516a5283`, the coordinator's outcomes | 39,256 transactions on two stores, with 49 kills and pauses of up to 4.5 s | Every result matched the rows. Only 6 were `OutcomeUnknown`, all with `is_xid_committed()` and committed |
+| `46d44e71`, a feed's timeout | Three clients read commits of up to 6 MiB through 31 disconnections, and through 8 faults of a leader | Each got every commit once. With a timeout of 5 s, each failed within 10 s after its node stopped in a commit |
+| `9a4dc65c` and `73195f26`, TLS | 36 chains with Rust, Python and 0.3.0's Python, and wrong clocks | [A fast clock omits a needed intermediate](bugs/fast-clock-omits-needed-intermediate.md), which is older than both |

@@ -29,8 +29,9 @@ final class LazyLoads {
     private static final int MIN_PRUNED_COUNT = 1000;
 
     private final HibernateEntities context;
-    /** The proxies and read-only entities that precede the transaction. */
-    private final List<Object> initialReferences;
+    private final List<Object> initialProxies;
+    /** Only a rollback needs them in a map, which is too expensive to build for each transaction. */
+    private final List<Map.Entry<Object, EntityEntry>> initialReadOnlyEntries;
     /** A read-only entity has no state, but may refer to a writable one. The keys are compared by identity. */
     private final Map<Object, EntityPersister> readOnlyEntities = new MapMaker().weakKeys().makeMap();
     private final Supplier<List<EntityState>> initialSupplier;
@@ -39,11 +40,8 @@ final class LazyLoads {
     /** Must run when the transaction begins. Ends an earlier recording of context. */
     LazyLoads(HibernateEntities context) {
         this.context = context;
-        initialReferences = new ArrayList<>(listProxies(context.session()));
-        listReadOnlyEntries(context.session()).forEach(pair -> {
-            initialReferences.add(pair.getKey());
-            readOnlyEntities.put(pair.getKey(), pair.getValue().getPersister());
-        });
+        initialProxies = listProxies(context.session());
+        initialReadOnlyEntries = listReadOnlyEntries(context.session());
         initialSupplier = context.captureStoredStates();
         RECORDINGS.put(context.session(), this);
     }
@@ -90,7 +88,11 @@ final class LazyLoads {
         initialStates.forEach(state -> loadedStates.remove(state.entity()));
         List<EntityState> states = new ArrayList<>();
         Map<Object, EntityPersister> unvisitedEntities = new IdentityHashMap<>(readOnlyEntities);
-        Deque<Object> references = new ArrayDeque<>(initialReferences);
+        Deque<Object> references = new ArrayDeque<>(initialProxies);
+        initialReadOnlyEntries.forEach(pair -> {
+            references.add(pair.getKey());
+            unvisitedEntities.put(pair.getKey(), pair.getValue().getPersister());
+        });
         initialStates.forEach(state -> references.addAll(state.listReferences()));
         while (!references.isEmpty()) {
             Object entity = HibernateEvents.findInstance(references.remove());

@@ -3,13 +3,16 @@ package io.xalog.spring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import io.xalog.spring.JpaConfigurations.Address;
 import io.xalog.spring.JpaConfigurations.Document;
 import io.xalog.spring.JpaConfigurations.Invoice;
 import io.xalog.spring.JpaConfigurations.Season;
 import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.Voyage;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -498,6 +501,25 @@ class InnerUpdateTest extends EntityFixture {
                     () -> bookSlot(request, () -> Hibernate.unproxy(season, Season.class).voyages.get(0).slots++));
         });
         assertSlots(0, 0, 0, 0);
+    }
+
+    /** A weak map allocates at least 48 bytes for each entry, and a list only a reference. */
+    @Test
+    void recordingOfLazyLoadsBuildsNoMapOfReadOnlyEntities() throws Throwable {
+        int entityCount = 10_000;
+        plainTemplate.execute(Season.SCHEMA_SQL);
+        plainTemplate.update("INSERT INTO seasons SELECT generate_series(2, ?)", entityCount);
+        runJpaRequest(request -> {
+            assertEquals(entityCount, request.manager().createQuery("from Season").getResultList().size());
+            EntityState.PersistenceContext context = EntityState.getContext(request.manager());
+            // The first call loads classes, and fills Hibernate's cached array of entries.
+            context.recordLazyLoads().stopRecording();
+            ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+            long initialBytes = threads.getCurrentThreadAllocatedBytes();
+            context.recordLazyLoads().stopRecording();
+            long bytesPerEntity = (threads.getCurrentThreadAllocatedBytes() - initialBytes) / entityCount;
+            assertTrue(bytesPerEntity < 48, bytesPerEntity + " bytes were allocated for each entity");
+        });
     }
 
     @Test

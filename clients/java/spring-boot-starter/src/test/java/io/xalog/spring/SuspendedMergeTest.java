@@ -10,6 +10,7 @@ import io.xalog.spring.JpaConfigurations.Voyage;
 import jakarta.persistence.EntityManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,21 @@ class SuspendedMergeTest extends EntityFixture {
 
     private void updateOnAnotherThread(String sql) {
         CompletableFuture.runAsync(() -> plainTemplate.update(sql)).join();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resultOfAnInnerMergeHasItsCascadingCollection(boolean isDetached) throws Throwable {
+        runJpaRequest(request -> {
+            Route route = request.manager().find(Route.class, 1);
+            if (isDetached) {
+                request.rollBackTransaction();
+            }
+            AtomicReference<Route> copy = new AtomicReference<>();
+            request.runReadOnlyTransaction(
+                    () -> commitWork(request, () -> copy.set(request.getCurrentManager().merge(route))));
+            assertEquals(List.of(5), copy.get().legs.stream().map(leg -> leg.distance).toList());
+        });
     }
 
     @ParameterizedTest

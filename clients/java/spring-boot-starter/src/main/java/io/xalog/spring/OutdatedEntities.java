@@ -97,6 +97,10 @@ final class OutdatedEntities {
         EXPECTED_ROWS.remove(entity);
     }
 
+    static Set<String> listMarkedProperties(Object entity) {
+        return Set.copyOf(MARKS.getOrDefault(entity, Map.of()).keySet());
+    }
+
     static boolean isMarked(Object entity) {
         return MARKS.containsKey(entity);
     }

@@ -9,5 +9,5 @@ Scripts: none
 - **Fix:** In all three clients, the request timeout starts again at each failure that follows a fragment.
 - **Option that lost, not built:** Resetting the time of the first failure. The timeout of a fragment grows with that time, so a link that delivers only some fragments within 2 s would retry forever. That timeout still grows, up to the request timeout plus 2 s.
 - **Result:** In the same run, 1 of 14 had exited without the fix. With it none did, although the run was 100 s longer and had 38 evictions.
-- **Cost:** A link that closes every connection in the middle of a commit now blocks the read, which used to fail with a retryable error.
+- **Regression:** A link that closes every connection in the middle of a commit now [blocks the read](cutting-link-blocks-feed.md).
 - **Tests:** `fragments_restart_the_request_timeout`, and its equivalents in Java and Python. All three failed without the fix.

@@ -199,6 +199,19 @@ def test_fragments_restart_the_request_timeout(client, proxy, connect):
     assert time.monotonic() >= proxy.limit_end_time
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/cutting-link-blocks-feed.md"
+)
+def test_link_that_never_delivers_a_whole_commit_fails_the_read(client, proxy, connect):
+    with client.subscribe() as feed:
+        position = feed.position
+    put_row(client, b"large", os.urandom(5 << 20))
+    proxy.limit_end_time = time.monotonic() + 50
+    feed = connect(proxy.endpoint, request_timeout=10).subscribe(position)
+    with feed, pytest.raises(xalog.UnavailableError):
+        next(feed)
+
+
 def test_empty_response_does_not_hide_that_every_member_refuses(members, connect, monkeypatch):  # noqa: F811
     wait_for_leader(members)
     feed, answered_subscriptions = connect("+".join(members)).subscribe(), set()

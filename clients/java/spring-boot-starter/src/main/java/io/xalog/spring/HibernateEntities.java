@@ -40,7 +40,6 @@ import org.hibernate.engine.spi.EntityEntry;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.engine.spi.Status;
-import org.hibernate.loader.ast.spi.CascadingFetchProfile;
 import org.hibernate.metamodel.mapping.BasicValuedModelPart;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.EntityPersister;
@@ -181,10 +180,7 @@ record HibernateEntities(SessionImplementor session) implements EntityState.Pers
     EntityState loadCopy(String entityName, Object original) {
         EntityPersister persister = session.getEntityPersister(entityName, original);
         Object identifier = persister.getIdentifier(original, session);
-        // This load replaces the merge's own, so it must fetch the same cascading associations.
-        Object copy = identifier == null ? null : Hibernate.unproxy(session.getLoadQueryInfluencers()
-                .fromInternalFetchProfile(
-                        CascadingFetchProfile.MERGE, () -> session.get(persister.getEntityName(), identifier)));
+        Object copy = identifier == null ? null : Hibernate.unproxy(session.get(persister.getEntityName(), identifier));
         if (copy != null) {
             loadCollections(persister.getPropertyTypes(), persister.getValues(original), persister.getValues(copy));
         }

@@ -159,6 +159,7 @@ An option marked † was rejected by argument, and not built.
 | [Check of the known losses](known-losses-check.md) | Two wrong answers, both fixed | |
 | [Final check of the promises](final-check.md) | No violation in production shape; a forged vote stays open | |
 | [Checks of the release](release-checks.md) | Upgrades, 182 planted bugs and 117 earlier reproductions | |
+| [Checks of the fixes since 0.3.0](correctness-checks.md) | Upgrades, 194 planted bugs and 305 reproductions, of which three still show their bug | |
 
 ## Records
 

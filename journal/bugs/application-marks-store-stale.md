@@ -12,4 +12,5 @@ Scripts: access/known-b14-application-marks-store-stale
 - **Tried:** Refusing only the application that sends the point, which is also what the separate grant does by default. The invented point then stops nobody else, but a true one does not either: in `point_of_one_application_keeps_an_old_disk_from_serving_another`, the old disk answered another application's read without an acknowledged write. That is a wrong answer in exchange for an outage, so it was undone, and the test stays.
 - **Why signed points do not help yet:** The sender chooses the form of its point. While an unsigned one marks the store, an attacker sends that. Once it does not, every client of 0.3.0 has the result above. Nor can a node sign for such a client: it repeats the fields of its handshake, but takes the position from later responses, and the usual old disk differs only in that position.
 - **What a fix needs:** A release that refuses clients of 0.3.0 under access rules, and a code with each response's position, which the clients, decision logs and imports keep with their points. No fix exists while those clients must keep working.
+- **Second reader:** A model has checked the argument, and found no gap while clients of 0.3.0 must keep working.
 - **Test:** `invented_history_point_stops_no_other_application` in `crates/xalog/tests/end_to_end/tls/access_rules/owners.rs` is expected to fail.

@@ -12,4 +12,5 @@ Scripts: access/known-b15-foreign-xids-outside-a-series
 - **Why the rollback of an unknown XID must bind every application:** Take a recovery that runs with another application's certificate, while the dead process's one-phase commit is still in the network. It gets `ROLLED_BACK`, and reports that. If that bound only its own application, the commit would then succeed. `rollback_of_an_unknown_xid_excludes_a_late_commit_of_any_application` checks this. The same holds for the release of an unclaimed series. Refusing either request would stop the recovery of an XID that never reached the store. And neither change would stop an attacker, who takes the XID or the series with an `Execute` instead.
 - **Done:** A lock conflict [no longer names another application's XID](metadata-crosses-applications.md), from which its next ones follow. `Recover` and snapshots still do.
 - **Left to try:** A namespace of XIDs for each application, which is the only way around the proof. It needs the application as a parameter of resolvers' and operators' requests, which those of 0.3.0 lack, and an identity of applications that [survives every change of the rules](../application-identity.md). It also has the wrong answer above, because that recovery would search its own namespace. A series ID that is a hash of the application's name would cover series, but not existing coordinator logs.
+- **Second reader:** A model has checked the argument, and found no gap while clients of 0.3.0 must keep working.
 - **Test:** `another_application_cannot_take_an_unused_xid` in `crates/xalog/tests/end_to_end/tls/access_rules/owners.rs` is expected to fail.

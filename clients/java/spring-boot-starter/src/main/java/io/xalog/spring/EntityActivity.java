@@ -65,8 +65,6 @@ final class EntityActivity {
     private final Map<Object, Object> originalsByCopy = new IdentityHashMap<>();
     /** By tracked instance, the stored state of the copy before its first merge, or null. */
     private final Map<Object, EntityState> storedCopyStates = new IdentityHashMap<>();
-    /** By the same instance, the properties in which that state is known to differ from the row. */
-    private final Map<Object, Set<String>> outdatedCopyProperties = new IdentityHashMap<>();
     /** By instance, the properties in which its merge has replaced the transaction's change to another copy. */
     private final Map<Object, Set<String>> overwrittenProperties = new IdentityHashMap<>();
     /** By merged row, the properties that a later deletion has discarded. */
@@ -237,11 +235,7 @@ final class EntityActivity {
     /** Must precede a merge of entity. copyState supplies the stored state of the merge's target, or null. */
     void recordStoredCopy(Object entity, Supplier<EntityState> copyState) {
         if (!storedCopyStates.containsKey(entity) && isTracked(entity)) {
-            EntityState storedState = copyState.get();
-            storedCopyStates.put(entity, storedState);
-            if (storedState != null) {
-                outdatedCopyProperties.put(entity, OutdatedEntities.listMarkedProperties(storedState.entity()));
-            }
+            storedCopyStates.put(entity, copyState.get());
         }
     }
 
@@ -368,8 +362,7 @@ final class EntityActivity {
         if (storedState == null) {
             return Set.of();
         }
-        Set<String> names =
-                Sets.difference(listWrittenProperties(state.getRow()), outdatedCopyProperties.get(state.entity()));
+        Set<String> names = listWrittenProperties(state.getRow());
         // The entity's own flush has replaced its baseline.
         return hasFlushed(state) ? Set.of()
                 : state.listRestoredProperties(names, storedState, copiesByRow.get(state.getRow()));

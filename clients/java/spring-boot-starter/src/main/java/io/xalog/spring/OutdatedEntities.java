@@ -97,10 +97,6 @@ final class OutdatedEntities {
         EXPECTED_ROWS.remove(entity);
     }
 
-    static Set<String> listMarkedProperties(Object entity) {
-        return Set.copyOf(MARKS.getOrDefault(entity, Map.of()).keySet());
-    }
-
     static boolean isMarked(Object entity) {
         return MARKS.containsKey(entity);
     }

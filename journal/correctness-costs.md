@@ -1,6 +1,8 @@
 # What the correctness fixes cost on the request path
 
-A node without mirrors writes 46% more bytes since it [copies its newest batch](#the-copy-of-the-newest-batch). The earlier fixes cost one node and a group nothing beyond the noise. [At fa8395a](#jta-and-the-storm-at-fa8395a), resolving 100,000 branches in doubt takes three times as long as at 0.2.0, and median throughput under Narayana is 8% lower with Zipf 0.7 and 31% higher with one sailing, on a host too noisy to establish either. At 3d62c6f, on a quieter host, it was 4% and 8% lower, and median p99 was 13% and 17% higher. The likely cause of that is the [decision log](java-decision-log.md) of c433132, which replaces Narayana's own store in the benchmark; no run isolated it.
+[Release builds of 0.3.0 and 1f0d0e75](#release-builds-of-030-and-1f0d0e75) are the latest comparison. A single node's median throughput is 18% lower. Under Narayana at 7,500 bookings/s, the median p99 rose from 9.8 to 21 ms. The saturated throughput under Narayana varied too much to establish a change; [shorter runs](#the-fixes-since-030) lost 5 to 12%. Without load, a single node's latency [rose by 81%](#the-second-sync-of-a-single-node).
+
+The sections are in chronological order. Those before [The fixes since 0.3.0](#the-fixes-since-030) cover the fixes between 0.2.0 and 0.3.0.
 
 ## Method
 
@@ -48,7 +50,7 @@ Cells list the runs in order. Latencies are in ms; CPU for a booking and idle sy
 | | CPU of the three members | 127, 151, 128 | 109, 136, 131 | +3% |
 | | Sync | 266, 280, 202 | 187, 280, 216 | |
 
-No other booking failed. The throughput ranges of the two commits overlap in every workload, and 3d62c6f's one-node runs span 171,000 to 257,000, so a cost of 10% could hide in the noise. Under Narayana, every run of 3d62c6f has a longer gap than every run of a1a6512, and with Zipf 0.7 a higher p99.
+No other booking failed. The throughput ranges of the two commits overlap in every workload, and 3d62c6f's one-node runs span 171,000 to 257,000, so a cost of 10% could hide in the noise. Under Narayana, every run of 3d62c6f has a longer gap than every run of a1a6512, and with Zipf 0.7 a higher p99. The likely cause is the [decision log](java-decision-log.md) of c433132, which replaces Narayana's own store in the benchmark; no run isolated it.
 
 ## The copy of the newest batch
 
@@ -100,7 +102,7 @@ No other booking failed.
 - The gain with one sailing is probably the host's: a1a6512 reached 18,357 to 19,055 bookings/s in the first comparison.
 - With Zipf 0.7, the cost may be more than 8%. The two quiet turns of fa8395a are about 20% below a1a6512's 12,882 to 13,419 of the first comparison, which ran on another VM.
 
-## Not measured
+## Not measured in the comparisons above
 
 - Any commit after fa8395a. For one node and a group, also the commits between 3d62c6f and 0efec45, and those after aa9b368.
 - A request that only writes and does not prepare, which [now waits for a follower](bugs/replaced-leader-answers-writes.md). The interactive mode sends its writes with the prepare, which always waited.
@@ -161,3 +163,55 @@ The same commands ran for a9fe181b against be934c8b, on a quiet host. A wrong fi
 | One group, interactive | 38,700; 40,800; 41,000 | 38,600; 38,500; 38,200 | -5% |
 
 So the fixes after 62e7ae23 add no cost that these loads show. They omit two voters, whose overwrites a model tester found 17 to 23% slower in two noisy comparisons, probably because [the cleaner's passes can run one at a time](bugs/filled-mirror-cannot-take-cleaner-output.md).
+
+## Release builds of 0.3.0 and 1f0d0e75
+
+a9fe181b (0.3.0) and 1f0d0e75 alternated three times, a9fe181b first, on a 32-core AMD EPYC VM with ext4. Both had the release profile with LTO, and their own Java client and benchmark. No run was repeated or left out. Each turn ran these commands, each load on new stores. The load with two phases measured only 30 s, for lack of time.
+
+```sh
+xalog bench --workload workloads/single-node.toml --node-cpus 0-7 --generator-cpus 8-30 --cache-size 8GiB \
+    --coordinators 6 --concurrency 1024 --warm-up 7s --duration 60s --directory DIRECTORY
+export WORKLOADS=skewed JVM_COUNT=8 THREAD_COUNT=32 ROUND_COUNT=1 WARMUP_SECONDS=20
+options=(--groups --tls --jvm-option={-XX:+UseSerialGC,-Xmn128m,-XX:MaxTenuringThreshold=1})
+BACKENDS=xalog_single_resource RATES=0 DURATION_SECONDS=60 benchmarks/jta/run DIRECTORY "${options[@]}"
+BACKENDS=xalog_single_resource RATES=7500 DURATION_SECONDS=60 benchmarks/jta/run DIRECTORY "${options[@]}"
+BACKENDS=xalog RATES=0 DURATION_SECONDS=30 benchmarks/jta/run DIRECTORY "${options[@]}"
+```
+
+In turns of about 356 s, the vCPUs waited for the host for 214, 11 and 241 s at 0.3.0, and for 45, 27 and 145 s at 1f0d0e75. Latencies are in ms; CPU for a booking and idle sync times are in µs.
+
+| Workload | Figure | 0.3.0 | 1f0d0e75 | Change of the median |
+|---|---|---|---|---|
+| One node | Bookings/s | 166,271; 202,966; 192,695 | 157,393; 168,545; 152,402 | -18% |
+| | p50 | 5.25; 4.61; 4.83 | 5.92; 5.70; 6.21 | +23% |
+| | p99 | 20.09; 11.97; 14.59 | 18.43; 12.03; 14.40 | -1% |
+| | Node CPU | 33.6; 27.4; 28.7 | 29.9; 28.2; 30.6 | +4% |
+| | Sync | 224; 275; 230 | 289; 227; 238 | |
+| Narayana, one phase, saturated | Bookings/s | 11,409; 16,822; 11,362 | 14,751; 15,883; 12,903 | +29% |
+| | p50 | 7.9; 4.8; 7.9 | 5.9; 5.7; 7.3 | -25% |
+| | p99 | 477; 291; 430 | 338; 330; 381 | -21% |
+| | Aborted | 0; 0; 18 | 0; 0; 2 | |
+| | Longest gap | 111; 65; 146 | 144; 69; 315 | |
+| | CPU in all processes | 1,068; 807; 1,086 | 998; 978; 1,117 | -7% |
+| | Sync | 427; 435; 475 | 351; 365; 407 | |
+| Narayana, one phase, 7,500/s | Bookings/s | 7,500; 7,500; 7,500 | 7,500; 7,499; 7,500 | |
+| | p50 | 2.8; 2.7; 3.4 | 3.1; 3.0; 4.2 | +11% |
+| | p99 | 7.3; 9.8; 11.1 | 21.2; 11.5; 71.7 | +116% |
+| | Longest gap | 17; 14; 26 | 33; 23; 121 | |
+| | CPU in all processes | 1,473; 1,463; 1,594 | 1,543; 1,550; 1,567 | +5% |
+| | Sync | 353; 283; 393 | 303; 333; 287 | |
+| Narayana, two phases, saturated, 30 s | Bookings/s | 9,626; 7,208; 8,005 | 7,536; 8,156; 7,238 | -6% |
+| | p50 | 13.3; 16.4; 16.2 | 20.6; 19.2; 21.4 | +27% |
+| | p99 | 528; 692; 635 | 520; 463; 524 | -18% |
+| | Longest gap | 17; 24; 18 | 15; 19; 17 | |
+| | CPU in all processes | 1,465; 1,573; 1,736 | 1,804; 1,677; 1,939 | +15% |
+| | Sync | 311; 317; 471 | 267; 297; 293 | |
+
+All 24 audits passed. No other booking failed or was missed.
+
+- One node is slower in each of the three pairs, by 5 to 21%. The likely cause remains [the second sync](synced-position.md).
+- At 7,500/s, every p99 of 1f0d0e75 is above every p99 of 0.3.0, although its idle syncs were no slower. Its worst is from its turn with the most waiting for the host, but 0.3.0 waited longer in two turns. The waiting is known only for whole turns, and no run isolated the cause.
+- The +29% with one phase establishes no gain: 0.3.0's two slow runs are its turns on a busy host. In the second pair, where the host was quiet for both, 1f0d0e75 committed 6% less and took 21% more CPU for a booking.
+- With two phases, the throughput ranges overlap. Every p50 is higher than 0.3.0's, and every p99 lower.
+
+These runs omit PostgreSQL, 15,000 bookings/s, reads, Spring and Hibernate, access rules, and the other loads of [the manual](../docs/performance.md). No commit after 1f0d0e75 was timed.

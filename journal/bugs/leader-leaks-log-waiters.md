@@ -7,4 +7,4 @@ Scripts: contracts/leader-leaks-log-waiters
 - **Symptom:** an idle leader grew by 42 MB a day, and its commits slowed in proportion.
 - **Cause:** a dropped `Watermark::wait_for` left its waker behind until its sequence number was reached, and a wait for failure never reaches it.
 - **Fix:** a dropped wait removes its waker, and waiters are ordered, so a sync visits only those that it wakes. Hoisting the wait out of the monitor's loop would have left the other callers.
-- **Test:** `crates/xalog-log/src/watermark.rs`, `a_day_of_dropped_waits_leaves_only_the_waiter_that_is_alive`.
+- **Test:** `crates/xalog-log/src/sequence_waiter.rs`, `a_day_of_dropped_waits_leaves_only_the_waiter_that_is_alive`.

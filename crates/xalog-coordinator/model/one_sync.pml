@@ -7,7 +7,7 @@
  * sender still runs. A process that takes no more steps has crashed or is paused. A response
  * follows the node's sync, except for a lock conflict.
  *
- * A node's watermark may pass the transaction at any time, which covers every error of a clock.
+ * A node's expiry threshold may pass the transaction at any time, which covers every error of a clock.
  *
  * Each -DWITHOUT_* removes one rule, and must make the check fail.
  */

@@ -101,7 +101,7 @@ active proctype run_node() {
        :: is_rollback_sent -> roll_back(0)
        :: is_rollback_sent -> roll_back(NEW_XID)
        :: is_commit_sent && state[NEW_XID] == PREPARED -> state[NEW_XID] = COMMITTED
-       /* The owner may release the old XID, and the watermark may pass it, at any time. */
+       /* The owner may release the old XID, and the expiry threshold may pass it, at any time. */
        :: state[branch] = RELEASED
 #ifdef WITHOUT_RENAME
        :: state[NEW_XID] != PREPARED -> state[NEW_XID] = RELEASED

@@ -3,15 +3,15 @@
 use std::{fmt, str::FromStr};
 
 use smallvec::SmallVec;
-pub(crate) use xalog_proto::{MARKED_CONTEXT_VERSION, MAX_VOTER_COUNT, decode_marked_context};
+pub(crate) use xalog_proto::{MAX_VOTER_COUNT, PARTICIPANT_LIST_VERSION, decode_participant_list};
 use xalog_proto::{ORDERED_FORMAT_ID, Xid, parse_id_prefix};
-pub use xalog_proto::{ParseIdError, StoreKey, Voter, encode_marked_context};
+pub use xalog_proto::{ParseIdError, StoreKey, Voter, encode_participant_list};
 
 /// The `format_id` of every XID that this crate creates. A transaction has its XID before it is known
 /// to be marked.
 pub const FORMAT_ID: i32 = xalog_proto::COORDINATOR_FORMAT_ID;
 /// Only under these does a context mark its transaction.
-pub const MARKED_FORMAT_IDS: [i32; 2] = [FORMAT_ID, ORDERED_FORMAT_ID];
+pub const ONE_SYNC_FORMAT_IDS: [i32; 2] = [FORMAT_ID, ORDERED_FORMAT_ID];
 pub(crate) const LEGACY_FORMAT_ID: i32 = xalog_proto::LEGACY_COORDINATOR_FORMAT_ID;
 /// Lower IDs have `LEGACY_FORMAT_ID`. No transaction has this one.
 const FORMAT_BOUNDARY: TransactionId = TransactionId { epoch: 1 << 63, sequence: 0 };
@@ -175,16 +175,16 @@ mod tests {
     }
 
     #[test]
-    fn marked_context_round_trips_and_fits_the_node_limit() {
+    fn participant_list_round_trips_and_fits_the_node_limit() {
         let voters = vec![
             Voter { store: StoreKey([3; 8]), incarnation: u64::MAX, synced_position: u64::MAX };
             MAX_VOTER_COUNT
         ];
-        let context = encode_marked_context(voters.iter().copied());
+        let context = encode_participant_list(voters.iter().copied());
         assert!(context.len() <= 4096 && decode_context(&context).is_none());
-        assert_eq!(decode_marked_context(&context), Some(voters));
+        assert_eq!(decode_participant_list(&context), Some(voters));
         for length in [0, 1, 9, 18] {
-            assert_eq!(decode_marked_context(&context[..length]), None);
+            assert_eq!(decode_participant_list(&context[..length]), None);
         }
     }
 

@@ -41,7 +41,7 @@ mod table;
 mod tuning;
 
 pub use error::{OpenError, OutcomeConflict, TransactionError};
-pub use id::{CoordinatorId, FORMAT_ID, MARKED_FORMAT_IDS, ParseIdError, StoreKey};
+pub use id::{CoordinatorId, FORMAT_ID, ONE_SYNC_FORMAT_IDS, ParseIdError, StoreKey};
 pub use inquiry::Decision;
 pub use messages::build_decision_request;
 pub use options::CoordinatorOptions;

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::RwLock;
 use tokio::{sync::mpsc, task::JoinSet};
-use xalog_log::{Log, LogError, LogOptions, Watermark};
+use xalog_log::{Log, LogError, LogOptions, SequenceWaiter};
 use xalog_platform::Environment;
 use xalog_proto::HistoryPoint;
 
@@ -175,7 +175,7 @@ impl Coordinator {
             concurrency_limit: Default::default(),
             key_queues: options.key_queues.clone().unwrap_or_default(),
             options,
-            durable: Watermark::new(log.get_durable_sequence()),
+            durable: SequenceWaiter::new(log.get_durable_sequence()),
             log,
             table,
             nodes,

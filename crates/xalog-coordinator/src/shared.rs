@@ -7,7 +7,7 @@ use std::sync::{
 
 use tokio::{sync::mpsc, task::JoinSet};
 use xalog_client::ConcurrencyLimit;
-use xalog_log::{Log, Watermark};
+use xalog_log::{Log, SequenceWaiter};
 use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
 
 use crate::{
@@ -29,7 +29,7 @@ pub(crate) struct Shared {
     pub options: CoordinatorOptions,
     pub log: Log,
     /// Follows the log's durable position; see [`relay_durable_sequence`].
-    pub durable: Watermark,
+    pub durable: SequenceWaiter,
     pub table: TransactionTable,
     pub key_queues: Arc<KeyQueues>,
     pub concurrency_limit: ConcurrencyLimit,

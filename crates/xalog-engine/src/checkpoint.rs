@@ -266,7 +266,7 @@ impl Checkpointer {
         let base_length = self.base_length.load(Ordering::Relaxed);
         SpaceNeeds::new(&store.log.get_manifest(), &store.state.index, base_length, store.options)
             .with_published_branches(self.get_published_branch_bytes())
-            .with_prepared_bytes(store.admission.get_prepared_bytes())
+            .with_prepared_bytes(store.flow_control.get_prepared_bytes())
     }
 
     fn has_space_for_compaction(&self, store: StoreView<'_>) -> bool {
@@ -293,7 +293,7 @@ impl Checkpointer {
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
             // Most of the file holds branches that are decided.
             || (is_storage_full
-                && self.get_published_branch_bytes() > 2 * store.admission.get_prepared_bytes() + BLOCK_SIZE as u64)
+                && self.get_published_branch_bytes() > 2 * store.flow_control.get_prepared_bytes() + BLOCK_SIZE as u64)
             || (self.is_removal_urgent.load(Ordering::Relaxed)
                 && !store.state.segments.lock().retired.is_empty())
             || (has_waited(MAX_CLEANING_DELAY)

@@ -126,7 +126,7 @@ impl Engine {
     pub fn handle_request(&self, request: Request, client: &Arc<str>) -> impl Future<Output = Reply> {
         self.handle_from(
             request,
-            RequestOrigin { client, client_name: None, presence: None, permissions: None },
+            RequestOrigin { client, client_name: None, liveness: None, permissions: None },
         )
     }
 

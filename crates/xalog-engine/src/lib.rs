@@ -52,7 +52,7 @@ pub use snapshots::{
     position::{FeedPosition, IncludedBranches, Inclusion, format_signed_position},
 };
 pub use space::{FollowerReserve, RESERVED_INODE_COUNT, SpaceDemand, use_reserve};
-pub use state::stream_presence::StreamPresence;
+pub use state::stream_liveness::StreamLiveness;
 pub use status::{
     EngineStatus,
     branch_list::{BranchSummary, LockSummary, LockTarget},

@@ -8,7 +8,7 @@ use xalog_platform::Environment;
 use xalog_proto::Response;
 
 use crate::{
-    admission::{Admission, AdmissionQueue},
+    admission::{AdmissionQueue, FlowControl},
     background::{index_repair::IndexRepair, scrub::Scrubber, warm_up::WarmUp},
     checkpoint::Checkpointer,
     cleaner::Cleaner,
@@ -24,9 +24,9 @@ use crate::{
     status::counters::{Counters, RecoveryReport},
     store_view::StoreView,
     xa::{
-        commit_hold::CommitHolds, epoch_gaps::SessionEpochs, known_timelines::KnownTimelines,
-        range_shares::RangeShares, resolver_groups::ResolverGroups, stale_mark::StaleMark,
-        update::RecordWriter, watermark::WatermarkProgress, xid_claims::XidClaims,
+        commit_hold::CommitHolds, epoch_gaps::SessionEpochs, expiry_threshold::ExpiryProgress,
+        known_timelines::KnownTimelines, range_shares::RangeShares, resolver_groups::ResolverGroups,
+        stale_mark::StaleMark, update::RecordWriter, xid_claims::XidClaims,
     },
 };
 
@@ -37,7 +37,7 @@ pub(crate) struct Node {
     pub state: State,
     pub locks: LockTable,
     pub contention: ContentionPolicy,
-    pub admission: Admission,
+    pub flow_control: FlowControl,
     pub admission_queue: AdmissionQueue,
     pub space: DiskSpace,
     pub checkpointer: Checkpointer,
@@ -52,7 +52,7 @@ pub(crate) struct Node {
     pub index_repair: IndexRepair,
     pub scrubber: Scrubber,
     pub retention_clock: RetentionClock,
-    pub watermark_progress: WatermarkProgress,
+    pub expiry_progress: ExpiryProgress,
     pub range_shares: RangeShares,
     pub resolver_groups: ResolverGroups,
     pub counters: Counters,
@@ -72,7 +72,7 @@ impl Node {
             log: store.log,
             state: store.state,
             locks: store.locks,
-            admission: store.admission,
+            flow_control: store.flow_control,
             space: store.space,
             checkpointer: store.checkpointer,
             known_timelines: store.known_timelines,
@@ -91,7 +91,7 @@ impl Node {
             scrubber: Default::default(),
             counters: Default::default(),
             last_forget_sequence: AtomicU64::new(0),
-            watermark_progress: Default::default(),
+            expiry_progress: Default::default(),
             range_shares: Default::default(),
             resolver_groups: Default::default(),
             read_count: AtomicU64::new(0),
@@ -163,19 +163,29 @@ impl Node {
             options,
             log,
             state,
-            admission,
+            flow_control,
             space,
             retention_clock,
             counters,
             lifetime,
             ..
         } = self;
-        StoreView { environment, options, log, state, admission, space, retention_clock, counters, lifetime }
+        StoreView {
+            environment,
+            options,
+            log,
+            state,
+            flow_control,
+            space,
+            retention_clock,
+            counters,
+            lifetime,
+        }
     }
 
     pub fn get_writer(&self) -> RecordWriter<'_> {
-        let Self { log, state, locks, contention, admission, space, xid_claims, .. } = self;
-        RecordWriter { log, state, locks, contention, admission, space, xid_claims }
+        let Self { log, state, locks, contention, flow_control, space, xid_claims, .. } = self;
+        RecordWriter { log, state, locks, contention, flow_control, space, xid_claims }
     }
 
     pub fn get_value_reader(&self) -> ValueReader<'_> {

@@ -67,7 +67,7 @@ pub struct EngineOptions {
     /// Discards outcomes after this running time, which limits the idempotence of decisions to it. It
     /// bounds disk use under a transaction manager that never calls `ReleaseOutcomes`.
     pub outcome_retention: Option<Duration>,
-    /// The age at which the watermark passes an ordered ID, unless the node has too many released ranges.
+    /// The age at which the expiry threshold passes an ordered ID, unless the node has too many released ranges.
     pub ordered_id_retention: Duration,
     /// A longer gap between two ticks of the monitor does not count towards `outcome_retention`, because the
     /// process was suspended. Only a test that skips simulated time needs another value.
@@ -164,8 +164,8 @@ impl EngineOptions {
         self.cache_size / 16
     }
 
-    /// For each scan in log order. It sweeps the index once for each time that the marks of its rows fill this.
-    pub(crate) fn get_scan_mark_bytes(&self) -> usize {
+    /// For each scan in log order. It sweeps the index once for each time that the offsets of its rows fill this.
+    pub(crate) fn get_scan_offset_bytes(&self) -> usize {
         self.cache_size / 8
     }
 

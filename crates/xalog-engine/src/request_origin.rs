@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{state::stream_presence::StreamPresence, xa::authorization::CallerPermissions};
+use crate::{state::stream_liveness::StreamLiveness, xa::authorization::CallerPermissions};
 
 #[derive(Clone, Copy)]
 pub struct RequestOrigin<'a> {
@@ -11,6 +11,6 @@ pub struct RequestOrigin<'a> {
     /// Printable, and at most [`xalog_proto::MAX_CLIENT_NAME_LENGTH`] bytes. The client chooses it.
     pub client_name: Option<&'a Arc<str>>,
     /// That of its stream, which `bind_to_stream` requires.
-    pub presence: Option<&'a StreamPresence>,
+    pub liveness: Option<&'a StreamLiveness>,
     pub permissions: CallerPermissions<'a>,
 }

@@ -6,7 +6,7 @@ use xalog_log::{Log, LogError};
 use xalog_platform::Environment;
 
 use crate::{
-    admission::Admission,
+    admission::FlowControl,
     lifetime::Lifetime,
     options::EngineOptions,
     space::DiskSpace,
@@ -24,7 +24,7 @@ pub struct StoreView<'a> {
     pub options: &'a EngineOptions,
     pub log: &'a Log,
     pub state: &'a State,
-    pub admission: &'a Admission,
+    pub flow_control: &'a FlowControl,
     pub space: &'a DiskSpace,
     pub retention_clock: &'a RetentionClock,
     pub counters: &'a Counters,

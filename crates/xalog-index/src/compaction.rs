@@ -94,7 +94,7 @@ struct Step<'a> {
 
 impl Drop for Step<'_> {
     fn drop(&mut self) {
-        self.index.catalog.lock().claimed_merges.remove(&self.output_id);
+        self.index.catalog.lock().reserved_merges.remove(&self.output_id);
     }
 }
 
@@ -213,7 +213,7 @@ impl Step<'_> {
             catalog.register_tables(new_tables);
             let tree = layout.trees.get_mut(&self.key_space).expect("trees are never removed");
             let start =
-                tree.runs.iter().position(|run| run.id == self.output_id).expect("a claimed merge exists");
+                tree.runs.iter().position(|run| run.id == self.output_id).expect("a reserved merge exists");
             let mut output = tree.runs[start].clone();
             output.tables = output.tables.iter().chain(new_tables).cloned().collect();
             if has_dropped_entries {
@@ -238,9 +238,9 @@ impl Index {
         if self.is_stopped() {
             return Ok(false);
         }
-        let mut step = self.claim_step();
+        let mut step = self.reserve_step();
         if step.is_none() && self.start_filtering_merge(is_obsolete)? {
-            step = self.claim_step();
+            step = self.reserve_step();
         }
         let Some(mut step) = step else { return Ok(false) };
         let moved_tables = step.move_tables(is_obsolete)?;
@@ -289,8 +289,8 @@ impl Index {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
 
-    /// Starts the merges that are due, and claims the unclaimed merge with the least remaining work.
-    fn claim_step(&self) -> Option<Step<'_>> {
+    /// Starts the merges that are due, and reserves the unreserved merge with the least remaining work.
+    fn reserve_step(&self) -> Option<Step<'_>> {
         let mut catalog = self.catalog.lock();
         if self.layout.load().trees.values().any(|tree| select_runs(tree).is_some()) {
             self.update_layout(&mut catalog, |catalog, layout| {
@@ -306,13 +306,13 @@ impl Index {
             .trees
             .iter()
             .flat_map(|(key_space, tree)| list_merges(tree).map(|merge| (*key_space, &tree.runs, merge)))
-            .filter(|(_, runs, merge)| !catalog.claimed_merges.contains(&runs[merge.start].id))
+            .filter(|(_, runs, merge)| !catalog.reserved_merges.contains(&runs[merge.start].id))
             .filter(|(_, runs, merge)| !is_suspended(runs, merge))
             .min_by_key(|(_, runs, merge)| {
                 runs[merge.start + 1..merge.end].iter().map(Run::count_entries).sum::<u64>()
             })?;
         let output_id = runs[merge.start].id;
-        catalog.claimed_merges.insert(output_id);
+        catalog.reserved_merges.insert(output_id);
         Some(Step {
             index: self,
             key_space,

@@ -63,7 +63,7 @@ pub(crate) struct Catalog {
     files: BTreeMap<u64, Arc<TableFile>>,
     next_run_id: u64,
     /// The output run IDs of the merges that a thread is working on.
-    pub claimed_merges: BTreeSet<u64>,
+    pub reserved_merges: BTreeSet<u64>,
     /// The number of the table that was last checked for obsolete outcomes.
     pub last_sampled_number: u64,
 }

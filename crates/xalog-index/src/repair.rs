@@ -255,14 +255,14 @@ impl Index {
 
     /// Returns `None` if the index no longer has the marked table `number`.
     pub fn start_rewrite(&self, number: u64) -> Option<TableRewrite<'_>> {
-        let (table, older_runs) = self.wait_for_unclaimed_table(number)?;
+        let (table, older_runs) = self.wait_for_unreserved_table(number)?;
         Some(TableRewrite { index: self, table, older_runs, writer: RunWriter::new(&self.storage) })
     }
 
     /// Replaces the marked table `number` with a file of `bytes`, or fails with [`IndexError::Damaged`]
     /// unless they are an intact copy.
     pub fn restore_table(&self, number: u64, bytes: &[u8]) -> Result<(), IndexError> {
-        let Some((table, _)) = self.wait_for_unclaimed_table(number) else { return Ok(()) };
+        let Some((table, _)) = self.wait_for_unreserved_table(number) else { return Ok(()) };
         let mut writer = RunWriter::new(&self.storage);
         writer.add_copy(&table, bytes)?.verify_blocks(&self.storage)?;
         self.replace_table(number, &writer.finish()?);
@@ -303,20 +303,20 @@ impl Index {
 
     /// Waits for a merge step that began before the table `number` was marked. That step may trim or
     /// consume the table, and would undo a replacement when it publishes its inputs.
-    fn wait_for_unclaimed_table(&self, number: u64) -> Option<(Table, Vec<Run>)> {
+    fn wait_for_unreserved_table(&self, number: u64) -> Option<(Table, Vec<Run>)> {
         loop {
             let catalog = self.catalog.lock();
             let layout = self.layout.load();
-            let mut is_claimed = false;
+            let mut is_reserved = false;
             let is_in_use = layout.list_runs().any(|run| {
                 if run.role != Role::Input {
-                    is_claimed = catalog.claimed_merges.contains(&run.id);
+                    is_reserved = catalog.reserved_merges.contains(&run.id);
                 }
-                is_claimed && run.role == Role::Input && run.find_table_index(number).is_some()
+                is_reserved && run.role == Role::Input && run.find_table_index(number).is_some()
             });
             if !is_in_use {
                 let found = layout.find_table(number)?;
-                assert!(found.0.file.is_damaged(), "table {number} is not marked, so a merge may claim it");
+                assert!(found.0.file.is_damaged(), "table {number} is not marked, so a merge may reserve it");
                 return Some(found);
             }
             drop((catalog, layout));

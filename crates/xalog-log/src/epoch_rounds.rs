@@ -5,18 +5,18 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use crate::{error::LogError, log::Log, watermark::Watermark};
+use crate::{error::LogError, log::Log, sequence_waiter::SequenceWaiter};
 
 pub struct EpochRounds {
     started_round: AtomicU64,
     /// The highest round that a reply waits for.
     requested_round: AtomicU64,
-    pub(crate) confirmed: Watermark,
+    pub(crate) confirmed: SequenceWaiter,
 }
 
 impl Default for EpochRounds {
     fn default() -> Self {
-        Self { started_round: 0.into(), requested_round: 0.into(), confirmed: Watermark::new(0) }
+        Self { started_round: 0.into(), requested_round: 0.into(), confirmed: SequenceWaiter::new(0) }
     }
 }
 

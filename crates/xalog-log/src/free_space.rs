@@ -7,7 +7,7 @@ use std::{io, sync::atomic::Ordering};
 use crate::{
     directory::LogDirectory,
     error::{IoAction, IoContext, LogError},
-    log::{Log, Shared},
+    log::{Log, LogState},
     segment::SegmentId,
 };
 
@@ -35,7 +35,7 @@ impl Log {
     }
 }
 
-impl Shared {
+impl LogState {
     /// Fails as a full volume does unless the copies have room for the spare segment `number` of `length` bytes.
     pub(crate) fn check_spare_segment(&self, number: u64, length: u64) -> Result<(), LogError> {
         if number >= self.spare_end_number.load(Ordering::Relaxed) {

@@ -18,7 +18,7 @@ use xalog_platform::file_system::File;
 use crate::{
     directory::LogDirectory,
     error::{IoAction, IoContext, LogError},
-    log::Shared,
+    log::LogState,
     segment::SegmentId,
     tuning::{
         BACKGROUND_WRITE_SIZE, FILL_RATE_FACTOR, MAX_FILL_PAUSE, MIN_FILL_PAUSE, PACED_FILL_SIZE,
@@ -35,7 +35,7 @@ pub(crate) enum ReplicationRole {
     Member,
 }
 
-pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
+pub(crate) async fn run_allocator(shared: &LogState) -> Result<(), LogError> {
     while !shared.is_closing() {
         let open_number = shared.state.lock().queue.get_open_segment().get_number();
         let next_number = shared.directory.get_manifest().next_head_number;
@@ -76,7 +76,7 @@ pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
 
 /// Waits until the piece at `offset` is due, and returns its size. A fill at full speed delays the syncs
 /// of every log on the disk, and logs with equal loads all fill at the same moment.
-async fn pace_fill(shared: &Shared, offset: usize) -> Option<usize> {
+async fn pace_fill(shared: &LogState, offset: usize) -> Option<usize> {
     let (write_rate, open_number) = {
         let mut state = shared.state.lock();
         state.statistics.allocation_step_count += 1;

@@ -11,9 +11,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     error::LogError,
-    log::{Shared, WriterState},
+    log::{LogState, WriterState},
+    sequence_waiter::SequenceWaiter,
     tuning::{MAX_INLINE_BODY_LENGTH, MAX_INLINE_SYNC_LATENCY, RUN_QUEUE_PASS_COUNT},
-    watermark::Watermark,
     writer::write_batch,
 };
 
@@ -34,7 +34,7 @@ async fn run_arrived_requests() {
     .await;
 }
 
-impl Shared {
+impl LogState {
     /// Whether the queue is left to a waiter, rather than to the writer thread.
     pub fn is_left_to_waiters(&self, state: &WriterState) -> bool {
         if self.sends_ahead(state) {
@@ -70,20 +70,20 @@ impl Shared {
         }
     }
 
-    /// `watermark` is `self.durable` or `self.committed`.
-    pub async fn sync_until_reached(&self, watermark: &Watermark, sequence: u64) -> Result<(), LogError> {
-        if watermark.get_sequence() < sequence {
+    /// `waiter` is `self.durable` or `self.committed`.
+    pub async fn sync_until_reached(&self, waiter: &SequenceWaiter, sequence: u64) -> Result<(), LogError> {
+        if waiter.get_sequence() < sequence {
             self.request_sync(self.state.lock(), sequence);
         }
         if !self.syncs_inline {
             self.try_send_ahead();
-            return watermark.wait_for(sequence).await;
+            return waiter.wait_for(sequence).await;
         }
-        while watermark.get_sequence() < sequence {
+        while waiter.get_sequence() < sequence {
             if !self.sync_interval.is_zero() {
                 let start_time = self.state.lock().next_sync_time;
                 if start_time > Instant::now()
-                    && let Ok(result) = timeout_at(start_time, watermark.wait_for(sequence)).await
+                    && let Ok(result) = timeout_at(start_time, waiter.wait_for(sequence)).await
                 {
                     return result;
                 }
@@ -92,12 +92,12 @@ impl Shared {
                 run_arrived_requests().await;
             }
             let handed_over = self.waiter_signal.notified();
-            if watermark.get_sequence() < sequence {
+            if waiter.get_sequence() < sequence {
                 self.try_start_batch();
             }
             tokio::select! {
                 biased;
-                result = watermark.wait_for(sequence) => return result,
+                result = waiter.wait_for(sequence) => return result,
                 () = handed_over => {}
             }
         }

@@ -31,10 +31,10 @@ use crate::{
     replication::{LogTip, Replication, UnconfirmedBatches},
     segment::{Location, LogPosition, SegmentId},
     sending::UnsyncedBatch,
+    sequence_waiter::SequenceWaiter,
     statistics::LogStatistics,
     tuning::{INITIAL_SEGMENT_SIZE, MAX_SYNC_DELAY, PENDING_BYTES_STEP},
     wait_analysis::DiskHistory,
-    watermark::Watermark,
     writer::{self, HeadFile},
 };
 
@@ -101,14 +101,14 @@ pub(crate) struct WriterState {
     pub statistics: LogStatistics,
 }
 
-pub(crate) struct Shared {
+pub(crate) struct LogState {
     pub directory: Arc<LogDirectory>,
     pub incarnation: u64,
     /// Padded, so that an append does not evict the fields that every request reads.
     pub state: CachePadded<Mutex<WriterState>>,
-    pub durable: CachePadded<Watermark>,
+    pub durable: CachePadded<SequenceWaiter>,
     /// Never below `durable`; see [`Log::get_committed_sequence`].
-    pub committed: CachePadded<Watermark>,
+    pub committed: CachePadded<SequenceWaiter>,
     pub pending_bytes: CachePadded<AtomicU64>,
     pub replication: OnceLock<Replication>,
     pub epoch_rounds: Arc<EpochRounds>,
@@ -136,7 +136,7 @@ pub(crate) struct Shared {
     pub running_tasks: watch::Sender<()>,
 }
 
-impl Shared {
+impl LogState {
     /// A segment that is not listed yet will have at least the minimum size or be extended to it.
     pub fn get_segment_length(&self, segment: SegmentId) -> usize {
         get_segment_length(&self.directory, segment, self.min_segment_size)
@@ -185,7 +185,7 @@ fn get_segment_length(directory: &LogDirectory, segment: SegmentId, default_leng
 }
 
 /// Dropping the log stops its threads; [`Log::close`] also waits for them.
-pub struct Log(pub(crate) Arc<Shared>);
+pub struct Log(pub(crate) Arc<LogState>);
 
 impl Log {
     pub(crate) fn start(
@@ -213,7 +213,7 @@ impl Log {
         }
         let segment_length = get_segment_length(&directory, end.next_batch.segment, min_segment_size);
         let queue = BatchQueue::new(directory.identity.salt, end.position, end.next_batch, segment_length);
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(LogState {
             directory,
             incarnation,
             state: Mutex::new(WriterState {
@@ -239,8 +239,8 @@ impl Log {
                 statistics: LogStatistics::default(),
             })
             .into(),
-            durable: Watermark::new(end.position.sequence).into(),
-            committed: Watermark::new(end.position.sequence).into(),
+            durable: SequenceWaiter::new(end.position.sequence).into(),
+            committed: SequenceWaiter::new(end.position.sequence).into(),
             pending_bytes: CachePadded::default(),
             replication: OnceLock::new(),
             epoch_rounds: Arc::default(),

@@ -9,7 +9,7 @@ use parking_lot::MutexGuard;
 
 use crate::{
     batch::BatchBuilder,
-    log::{Shared, WriterState},
+    log::{LogState, WriterState},
     replication::LogTip,
     segment::SegmentId,
     tuning::MAX_DIRECT_SEND_BODY_LENGTH,
@@ -29,8 +29,8 @@ pub(crate) struct UnsyncedBatch {
 }
 
 impl WriterState {
-    /// Takes the oldest batch for [`Shared::send_batch`], with the last sequence number that its sync makes durable.
-    pub fn begin_send(&mut self, shared: &Shared) -> Option<(BatchBuilder, u64)> {
+    /// Takes the oldest batch for [`LogState::send_batch`], with the last sequence number that its sync makes durable.
+    pub fn begin_send(&mut self, shared: &LogState) -> Option<(BatchBuilder, u64)> {
         let get_segment_length = |segment| shared.get_segment_length(segment);
         // A batch without a copy would wait for the manifest's two syncs; see `journal/segment-ends.md`.
         if !self.needs_followers
@@ -55,7 +55,7 @@ impl WriterState {
     }
 }
 
-impl Shared {
+impl LogState {
     /// Whether the writer can leave `segment` without a wait, and without taking space that decisions may need.
     fn has_spare_after(&self, segment: SegmentId) -> bool {
         !self.is_out_of_space.load(Ordering::Relaxed)

@@ -102,5 +102,5 @@ pub const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;
 
 /// Groups of 64 blocks whose CRCs are cached. They take about 10 MiB, and cover 8 GiB of the log.
 pub const MAX_VERIFIED_GROUP_COUNT: usize = 32 << 10;
-/// The disk operations, and the advances of each watermark, whose times explain a slow request.
+/// The disk operations, and the advances of each `SequenceWaiter`, whose times explain a slow request.
 pub const WAIT_HISTORY_LENGTH: usize = 1024;

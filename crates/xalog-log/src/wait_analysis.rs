@@ -1,6 +1,7 @@
 //! Divides a reply's wait for its commit between this member's disk and the followers.
 //!
-//! The log remembers when its disk was busy and when its watermarks advanced, so a reply that is fast costs nothing.
+//! The log remembers when its disk was busy and when its sequence numbers advanced, so a reply that is fast costs
+//! nothing.
 
 use std::{collections::VecDeque, sync::atomic::Ordering, time::Duration};
 
@@ -8,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    log::{Log, Shared},
+    log::{Log, LogState},
     tuning::WAIT_HISTORY_LENGTH,
 };
 
@@ -71,7 +72,7 @@ impl DiskHistory {
     }
 }
 
-impl Shared {
+impl LogState {
     pub fn track_disk_operation(&self) -> DiskOperationGuard<'_> {
         self.disk_history.start_operation(self.directory.synced_sequence.load(Ordering::Acquire))
     }

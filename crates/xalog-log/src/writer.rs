@@ -18,7 +18,7 @@ use crate::{
     error::{IoAction, IoContext, LogError},
     follower::record_write_start,
     head_allocation::run_allocator,
-    log::{Shared, WriterState},
+    log::{LogState, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
     sending::UnsyncedBatch,
@@ -43,7 +43,7 @@ pub(crate) struct HeadFile {
 }
 
 impl HeadFile {
-    fn open(shared: &Shared, segment: SegmentId) -> Result<Self, LogError> {
+    fn open(shared: &LogState, segment: SegmentId) -> Result<Self, LogError> {
         let path = shared.directory.get_segment_path(segment);
         let file = shared.directory.open_head_for_writing(segment)?;
         Ok(Self {
@@ -58,7 +58,7 @@ impl HeadFile {
     }
 
     /// Checked before each write, which would change the other name's file too.
-    pub fn is_hard_linked(&self, shared: &Shared) -> bool {
+    pub fn is_hard_linked(&self, shared: &LogState) -> bool {
         let file_system = &shared.directory.environment.file_system;
         file_system.is_hard_linked(&self.path)
             || self.position_file.as_ref().is_some_and(|file| file_system.is_hard_linked(&file.path))
@@ -85,14 +85,14 @@ impl HeadFile {
     }
 }
 
-pub(crate) fn compute_tip(shared: &Shared, batch: &BatchBuilder, sequence: u64) -> LogTip {
+pub(crate) fn compute_tip(shared: &LogState, batch: &BatchBuilder, sequence: u64) -> LogTip {
     let length = batch.get_end_offset(0) - batch.start.offset as usize;
     let next_batch = batch.start.skip_batch(length, batch.ends_segment);
     LogTip { incarnation: shared.incarnation, last_batch: batch.start, next_batch, sequence }
 }
 
 /// Records the new incarnation, and the sync of everything that recovery replayed.
-pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
+pub(crate) fn write_first_marker(shared: &LogState) -> Result<(), LogError> {
     let get_segment_length = |segment| shared.get_segment_length(segment);
     let mut state = shared.state.lock();
     state.queue.close_batch(false, get_segment_length);
@@ -113,8 +113,8 @@ pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
     }
 }
 
-pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
-    type Task = for<'a> fn(&'a Shared) -> BoxFuture<'a, Result<(), LogError>>;
+pub(crate) fn spawn_tasks(shared: &Arc<LogState>) {
+    type Task = for<'a> fn(&'a LogState) -> BoxFuture<'a, Result<(), LogError>>;
     let tasks: [(_, Task); 3] = [
         ("log-writer", |shared| Box::pin(run_writer(shared))),
         ("log-recorder", |shared| Box::pin(run_recorder(shared))),
@@ -135,7 +135,7 @@ pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
 
 /// Always ends with an error: [`LogError::Closed`], or the write or sync that failed. That write is
 /// never retried, because the kernel may already have dropped its pages.
-async fn run_writer(shared: &Shared) -> Result<(), LogError> {
+async fn run_writer(shared: &LogState) -> Result<(), LogError> {
     shared.directory.environment.scheduler.set_worker_priority(ThreadPriority::Foreground);
     loop {
         let head = shared.state.lock().take_head_for_sent_batches();
@@ -186,7 +186,7 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
 }
 
 /// Records the synced position in the manifest, periodically and after the writer's last batch.
-async fn run_recorder(shared: &Shared) -> Result<(), LogError> {
+async fn run_recorder(shared: &LogState) -> Result<(), LogError> {
     let mut failure = pin!(shared.durable.wait_for(u64::MAX));
     loop {
         match timeout(SYNCED_POSITION_INTERVAL, &mut failure).await {
@@ -217,7 +217,7 @@ impl WriterState {
     }
 
     /// [`Self::begin_send`] for a thread that also writes the batch.
-    pub fn begin_write(&mut self, shared: &Shared) -> Option<(BatchBuilder, u64)> {
+    pub fn begin_write(&mut self, shared: &LogState) -> Option<(BatchBuilder, u64)> {
         self.begin_send(shared).inspect(|_| self.is_writing = true)
     }
 
@@ -236,7 +236,7 @@ impl WriterState {
 }
 
 /// Opens the segment of `batch`.
-async fn open_next_head(shared: &Shared, batch: &mut BatchBuilder) -> Result<HeadFile, LogError> {
+async fn open_next_head(shared: &LogState, batch: &mut BatchBuilder) -> Result<HeadFile, LogError> {
     let _operation = shared.track_disk_operation();
     let segment = batch.start.segment;
     shared.allocator_signal.notify_one();
@@ -257,7 +257,7 @@ async fn open_next_head(shared: &Shared, batch: &mut BatchBuilder) -> Result<Hea
     Ok(HeadFile { staged_range, ..open_head(shared, segment).await? })
 }
 
-async fn replace_if_hard_linked(shared: &Shared, head: &mut HeadFile) -> Result<(), LogError> {
+async fn replace_if_hard_linked(shared: &LogState, head: &mut HeadFile) -> Result<(), LogError> {
     if head.is_hard_linked(shared) {
         *head = HeadFile { copy_range: head.copy_range.clone(), ..open_head(shared, head.segment).await? };
     }
@@ -265,7 +265,7 @@ async fn replace_if_hard_linked(shared: &Shared, head: &mut HeadFile) -> Result<
 }
 
 /// Waits for the space to copy a hard-linked file. A copy that lacks it has no effect.
-async fn open_head(shared: &Shared, segment: SegmentId) -> Result<HeadFile, LogError> {
+async fn open_head(shared: &LogState, segment: SegmentId) -> Result<HeadFile, LogError> {
     let mut has_waited = false;
     loop {
         match HeadFile::open(shared, segment) {
@@ -287,7 +287,7 @@ async fn open_head(shared: &Shared, segment: SegmentId) -> Result<HeadFile, LogE
 }
 
 /// Reserves the space first, so that a full volume delays the batch and cannot fail its write.
-async fn extend_head(shared: &Shared, head: &mut HeadFile, length: u64) -> Result<(), LogError> {
+async fn extend_head(shared: &LogState, head: &mut HeadFile, length: u64) -> Result<(), LogError> {
     let _operation = shared.track_disk_operation();
     loop {
         match head.file.allocate(length).with_path(IoAction::Allocate, &head.path) {
@@ -306,7 +306,7 @@ async fn extend_head(shared: &Shared, head: &mut HeadFile, length: u64) -> Resul
 
 /// An inline write is ready at its first poll, so dropping a waiter cannot abandon it.
 pub(crate) async fn write_batch(
-    shared: &Shared,
+    shared: &LogState,
     head: &mut HeadFile,
     batch: BatchBuilder,
     last_sequence: u64,
@@ -321,7 +321,7 @@ pub(crate) async fn write_batch(
 }
 
 /// Returns the first of `unsynced_batches` that can share a write, and their concatenation.
-fn merge_sent_batches(shared: &Shared) -> (usize, UnsyncedBatch) {
+fn merge_sent_batches(shared: &LogState) -> (usize, UnsyncedBatch) {
     let batches: Vec<_> = {
         let batches = &shared.state.lock().unsynced_batches;
         let batch_count = batches.iter().take_while(|batch| !batch.is_only_copy).count();
@@ -343,7 +343,7 @@ fn merge_sent_batches(shared: &Shared) -> (usize, UnsyncedBatch) {
 }
 
 /// Writes and syncs at least the first of `unsynced_batches`.
-async fn write_sent_batches(shared: &Shared, head: &mut HeadFile, is_inline: bool) -> Result<(), LogError> {
+async fn write_sent_batches(shared: &LogState, head: &mut HeadFile, is_inline: bool) -> Result<(), LogError> {
     let _operation = shared.track_disk_operation();
     let yield_at =
         |point| OptionFuture::from((!is_inline).then(|| shared.directory.environment.yield_at(point)));
@@ -430,7 +430,7 @@ pub fn compute_segment_size(listed_bytes: u64, recent_bytes: u64) -> u64 {
 
 /// Appends a marker to an idle log, so that its last batch can be told from a torn one. Also sizes
 /// new segments: a small store wastes little on spares, and a large or busy one rolls rarely.
-async fn run_timer(shared: Arc<Shared>) {
+async fn run_timer(shared: Arc<LogState>) {
     const SIZING_TICK_COUNT: u64 = 10;
     let (mut previous_bytes, mut recent_bytes, mut listed_bytes) = (0, 0, 0);
     for tick in 0u64.. {

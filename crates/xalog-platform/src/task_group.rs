@@ -34,7 +34,7 @@ struct Members {
     next_task_id: u64,
 }
 
-struct Shared {
+struct TaskGroupState {
     members: Mutex<Members>,
     /// Changes under the lock on `members`. A runner that has locked its task after a newer one did sees the change.
     move_count: AtomicU64,
@@ -65,11 +65,11 @@ impl TaskGroupUsage {
 
 /// A task ends when it finishes, or with the runtime that has the group.
 #[derive(Clone)]
-pub struct TaskGroup(Arc<Shared>);
+pub struct TaskGroup(Arc<TaskGroupState>);
 
 impl TaskGroup {
     pub fn new(runtime: Handle) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(TaskGroupState {
             members: Mutex::new(Members { runtime, tasks: BTreeMap::new(), next_task_id: 0 }),
             move_count: 0.into(),
             usage: Mutex::default(),
@@ -126,7 +126,7 @@ impl TaskGroup {
 }
 
 struct Runner {
-    group: Arc<Shared>,
+    group: Arc<TaskGroupState>,
     task_id: u64,
     task: Arc<Mutex<Task>>,
     move_count: u64,

@@ -31,8 +31,8 @@ pub fn find_owner_series(owner_id: &[u8]) -> Option<(i32, &[u8])> {
 pub enum OutcomeExpiry {
     /// A missing record therefore proves that the branch has not voted.
     Never,
-    /// A missing record proves the same, because an XID below the watermark gets `OUTCOME_EXPIRED` instead.
-    BelowWatermark,
+    /// A missing record proves the same, because an XID below the expiry threshold gets `OUTCOME_EXPIRED` instead.
+    BelowThreshold,
     /// After `--outcome-retention`, if that is set. A missing record may be an expired outcome.
     AfterRetention,
 }
@@ -41,7 +41,7 @@ impl OutcomeExpiry {
     pub fn from_format_id(format_id: i32) -> Self {
         match format_id {
             COORDINATOR_FORMAT_ID => Self::Never,
-            ORDERED_FORMAT_ID => Self::BelowWatermark,
+            ORDERED_FORMAT_ID => Self::BelowThreshold,
             _ => Self::AfterRetention,
         }
     }

@@ -2,8 +2,8 @@
 
 mod application_identity;
 mod id_formats;
-mod marked_context;
 mod partial_encoding;
+mod participant_list;
 mod vote_time;
 mod xid;
 
@@ -15,13 +15,13 @@ pub use id_formats::{
     COORDINATOR_FORMAT_ID, IMPORT_FORMAT_ID, LEGACY_COORDINATOR_FORMAT_ID, ORDERED_FORMAT_ID, OutcomeExpiry,
     decode_start_time_ms, find_owner_series, get_series_id_length,
 };
-pub use marked_context::{
-    MARKED_CONTEXT_VERSION, MAX_VOTER_COUNT, ParseIdError, StoreKey, Voter, decode_marked_context,
-    encode_marked_context, list_marked_voters, parse_id_prefix,
-};
 pub use multiplex_request::Request;
 pub use multiplex_response::Response;
 pub use partial_encoding::{EncodedChanges, EncodedCommits, put_bulk_field_header};
+pub use participant_list::{
+    MAX_VOTER_COUNT, PARTICIPANT_LIST_VERSION, ParseIdError, StoreKey, Voter, decode_participant_list,
+    encode_participant_list, list_one_sync_voters, parse_id_prefix,
+};
 pub use prost::bytes::Bytes;
 #[cfg(feature = "grpc")]
 pub use tonic_prost::ProstDecoder;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tonic::metadata::MetadataMap;
 use xalog_access::Permissions;
-use xalog_engine::{RequestOrigin, StreamPresence};
+use xalog_engine::{RequestOrigin, StreamLiveness};
 use xalog_proto::{CLIENT_NAME_METADATA, MAX_CLIENT_NAME_LENGTH};
 
 #[derive(Clone)]
@@ -32,10 +32,10 @@ impl ClientIdentity {
 
     pub fn to_origin<'a>(
         &'a self,
-        presence: Option<&'a StreamPresence>,
+        liveness: Option<&'a StreamLiveness>,
         permissions: Option<&'a Arc<Permissions>>,
     ) -> RequestOrigin<'a> {
-        RequestOrigin { client: &self.address, client_name: self.name.as_ref(), presence, permissions }
+        RequestOrigin { client: &self.address, client_name: self.name.as_ref(), liveness, permissions }
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     budget::Pool,
     connection::CloseSignal,
-    tuning::{EVICTION_INTERVAL, MAX_UNRESPONSIVE_CHECK_COUNT, PRESENCE_CHECK_INTERVAL},
+    tuning::{EVICTION_INTERVAL, LIVENESS_CHECK_INTERVAL, MAX_UNRESPONSIVE_CHECK_COUNT},
 };
 
 /// Counts the pieces of one stream's responses that the transport got, and those that it has written.
@@ -52,7 +52,7 @@ impl ReplyPool {
             while self.memory.exceeds_total_limit() {
                 let written_count = progress.written_count.load(Relaxed);
                 let has_unwritten_bytes = progress.queued_count.load(Relaxed) > written_count;
-                sleep(PRESENCE_CHECK_INTERVAL).await;
+                sleep(LIVENESS_CHECK_INTERVAL).await;
                 let is_stalled =
                     || has_unwritten_bytes && progress.written_count.load(Relaxed) == written_count;
                 stalled_check_count = if is_stalled() { stalled_check_count + 1 } else { 0 };

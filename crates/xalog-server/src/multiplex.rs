@@ -28,7 +28,7 @@ use tokio::{
 };
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
-use xalog_engine::{Reply, StoreId, StreamPresence};
+use xalog_engine::{Reply, StoreId, StreamLiveness};
 use xalog_log::SyncMode;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 use xalog_replication::group::GroupMember;
@@ -42,9 +42,9 @@ use crate::{
     expiring_stream::expire_after_stop,
     framing::encode_stream,
     group::{HostRecorder, add_member_addresses, watch_members},
+    liveness::LivenessMonitor,
     node::{OpenEngine, ServerState, check_store_id},
     pools::PendingBudgets,
-    presence::PresenceMonitor,
     replies::{EncodedResults, ReplyBudget, copy_read, estimate_response_size},
     request_metrics::{Call, RequestRecorder},
     requests::{ReceivedRequest, Refusal, decode_stream},
@@ -61,7 +61,7 @@ struct Session {
     client: ClientIdentity,
     diagnostics: Arc<DiagnosticsRecorder>,
     authorizer: Authorizer,
-    presence: StreamPresence,
+    liveness: StreamLiveness,
     reply_budget: Arc<ReplyBudget>,
     gate: Arc<SessionGate>,
     sessions: Arc<SessionRegistry>,
@@ -96,7 +96,7 @@ impl Session {
         };
         let reply = pin!(
             self.engine
-                .handle_from(request, self.client.to_origin(Some(&self.presence), permissions.as_ref()))
+                .handle_from(request, self.client.to_origin(Some(&self.liveness), permissions.as_ref()))
         );
         let reply = self.gate.run_request(reply).await.unwrap_or_else(refuse);
         self.authorizer.log_denial(call, &reply.response);
@@ -190,7 +190,7 @@ struct MultiplexStream {
     /// The memory of the last request that did not wait, which is still in the processor's cache.
     spare_future: Option<ReusableBoxFuture<'static, Reply>>,
     recorder: RequestRecorder,
-    presence_monitor: PresenceMonitor,
+    liveness_monitor: LivenessMonitor,
     member: Arc<GroupMember>,
     host_recorder: HostRecorder,
     /// At most one stream. The set polls it only after a change, because a poll takes a lock that all threads share.
@@ -205,10 +205,10 @@ impl MultiplexStream {
         metadata: &MetadataMap,
         requests: RequestStream,
     ) -> Self {
-        let presence = StreamPresence::default();
+        let liveness = StreamLiveness::default();
         let authorizer = Authorizer::new(node, connection.caller.clone());
         Self {
-            presence_monitor: PresenceMonitor::new(presence.clone(), &connection),
+            liveness_monitor: LivenessMonitor::new(liveness.clone(), &connection),
             requests: Some(requests),
             member: node.member.clone(),
             host_recorder: HostRecorder::new(connection.host),
@@ -230,7 +230,7 @@ impl MultiplexStream {
                 diagnostics: node.diagnostics.clone(),
                 gate: SessionGate::new(authorizer.get_permission_cache()).into(),
                 authorizer,
-                presence,
+                liveness,
                 reply_budget: ReplyBudget::new(
                     &node.pools.replies,
                     connection.close_signal,
@@ -261,7 +261,7 @@ impl MultiplexStream {
         };
         self.host_recorder.record_request(&self.member, header.arrival_time);
         if matches!(&request, Request::Execute(execute) if execute.bind_to_stream) {
-            self.presence_monitor.start_checks();
+            self.liveness_monitor.start_checks();
         }
         let charge = self.pending_budgets.assign_budget(&mut request);
         let read = copy_read(&request);

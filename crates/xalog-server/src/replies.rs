@@ -23,8 +23,8 @@ use crate::{
     pools::estimate_request_size,
     status_code::{create_buffer_error, create_error},
     tuning::{
-        MAX_COPIED_READ_SIZE, MAX_REPLY_MEMORY_WAIT, MIN_LARGE_REPLY_SIZE, MIN_RESERVED_REPLY_SIZE,
-        PRESENCE_CHECK_INTERVAL, REQUEST_OVERHEAD, SEND_BATCH_SIZE,
+        LIVENESS_CHECK_INTERVAL, MAX_COPIED_READ_SIZE, MAX_REPLY_MEMORY_WAIT, MIN_LARGE_REPLY_SIZE,
+        MIN_RESERVED_REPLY_SIZE, REQUEST_OVERHEAD, SEND_BATCH_SIZE,
     },
 };
 
@@ -219,7 +219,7 @@ impl ReplyBudget {
             {
                 return None;
             }
-            sleep(PRESENCE_CHECK_INTERVAL).await;
+            sleep(LIVENESS_CHECK_INTERVAL).await;
         }
     }
 

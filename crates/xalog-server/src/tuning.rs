@@ -34,7 +34,7 @@ pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// `TCP_NOTSENT_LOWAT`, which does not limit the bytes in flight. A full send buffer of megabytes takes no write until
 /// a third of it is free, so a client that reads slowly would seem to have stalled.
 pub const MAX_UNSENT_BYTES: u32 = 128 << 10;
-pub const PRESENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+pub const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence is counted in checks, not in time, so that a pause of the node itself counts only once.
 pub const MAX_UNRESPONSIVE_CHECK_COUNT: u32 = 25;
 

@@ -14,7 +14,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_coordinator::{
-    Decision, MARKED_FORMAT_IDS,
+    Decision, ONE_SYNC_FORMAT_IDS,
     assessment::{Assessment, assess_transaction},
 };
 use xalog_engine::{
@@ -24,7 +24,7 @@ use xalog_engine::{
 use xalog_log::StoreId;
 use xalog_proto::{
     BranchState, GetTransactionResponse, HistoryPoint, StoreKey, TransactionBranch, Voter, Xid,
-    decode_marked_context, get_series_id_length,
+    decode_participant_list, get_series_id_length,
 };
 
 use super::{
@@ -99,8 +99,9 @@ fn list_transactions(stores: &[StoreState<'_>]) -> Vec<Transaction> {
             transaction.evidence_round_number =
                 transaction.evidence_round_number.min(vote.evidence_round_number);
             let own_vote =
-                vote.branch.in_doubt.as_ref().filter(|_| MARKED_FORMAT_IDS.contains(&xid.format_id));
-            if let Some(voters) = own_vote.and_then(|vote| decode_marked_context(&vote.coordinator_context)) {
+                vote.branch.in_doubt.as_ref().filter(|_| ONE_SYNC_FORMAT_IDS.contains(&xid.format_id));
+            if let Some(voters) = own_vote.and_then(|vote| decode_participant_list(&vote.coordinator_context))
+            {
                 transaction.voters = voters;
             }
         }

@@ -9,7 +9,7 @@ use object_store::memory::InMemory;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use xalog_coordinator::{Decision, FORMAT_ID};
 use xalog_log::{LogPosition, LogTip};
-use xalog_proto::{GetTransactionResponse, HistoryPoint, StoreKey, Voter, encode_marked_context};
+use xalog_proto::{GetTransactionResponse, HistoryPoint, StoreKey, Voter, encode_participant_list};
 
 use super::*;
 
@@ -157,7 +157,7 @@ impl Fleet {
             incarnation: 1,
             synced_position: self.stores[branch.store_index].log.len() as u64,
         });
-        let context = if is_marked { encode_marked_context(voters) } else { Vec::new() };
+        let context = if is_marked { encode_participant_list(voters) } else { Vec::new() };
         self.running_indexes.push(self.transactions.len());
         self.transactions.push(Transaction { branches, context, is_one_phase, ..Transaction::default() });
     }

@@ -18,7 +18,7 @@ use crate::{
     Coordinator, Decision, TransactionError,
     branch_handle::{BranchHandle, BranchStatus},
     error::COMMITTED_XID_PREFIX,
-    id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_marked_context},
+    id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_participant_list},
     messages::{
         build_conditional_commit, build_decision_request, create_unexpected_response_error, send_probe,
     },
@@ -270,7 +270,7 @@ impl BranchSet {
 
     fn build_context(&self) -> Vec<u8> {
         if self.is_marked {
-            return encode_marked_context(self.list_voters());
+            return encode_participant_list(self.list_voters());
         }
         encode_context((0..self.handles.len()).map(|index| self.get_store(index).key))
     }

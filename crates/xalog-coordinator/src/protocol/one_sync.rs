@@ -17,13 +17,13 @@ use xalog_proto::{
 
 use crate::{
     Decision, StoreKey,
-    id::{MARKED_FORMAT_IDS, decode_marked_context},
+    id::{ONE_SYNC_FORMAT_IDS, decode_participant_list},
     inquiry::{Answer, CommitRule, Evidence, MissingAnswer, collect_decision, weigh_evidence},
     messages::{Acknowledgement, add_expected_vote, build_decision_request},
     tuning::ROLLBACK_RETRY_DELAY,
 };
 pub use crate::{
-    id::{OrderedId, Voter, encode_marked_context},
+    id::{OrderedId, Voter, encode_participant_list},
     inquiry::Undecided,
 };
 
@@ -97,8 +97,8 @@ impl MarkedTransaction {
 
     /// Returns `None` unless the branch belongs to a marked transaction.
     pub fn from_branch(xid: &Xid, coordinator_context: &[u8]) -> Option<Self> {
-        let voters = decode_marked_context(coordinator_context)
-            .filter(|_| MARKED_FORMAT_IDS.contains(&xid.format_id))?;
+        let voters = decode_participant_list(coordinator_context)
+            .filter(|_| ONE_SYNC_FORMAT_IDS.contains(&xid.format_id))?;
         let expected_vote =
             ExpectedVote { coordinator_context: coordinator_context.into(), ..Default::default() };
         Some(Self { xid: xid.clone(), voters, expected_vote })

@@ -10,7 +10,7 @@ use xalog_proto::{
 
 use crate::{
     Decision, StoreKey,
-    id::{LEGACY_FORMAT_ID, MARKED_FORMAT_IDS, Voter, decode_context, decode_marked_context},
+    id::{LEGACY_FORMAT_ID, ONE_SYNC_FORMAT_IDS, Voter, decode_context, decode_participant_list},
     inquiry::{Answer, CommitRule, Evidence, Verdict, weigh_evidence},
 };
 
@@ -94,7 +94,7 @@ fn get_store_key(response: &GetTransactionResponse) -> Option<StoreKey> {
 }
 
 fn is_coordinator_format(format_id: i32) -> bool {
-    MARKED_FORMAT_IDS.contains(&format_id) || format_id == LEGACY_FORMAT_ID
+    ONE_SYNC_FORMAT_IDS.contains(&format_id) || format_id == LEGACY_FORMAT_ID
 }
 
 /// The stores that the Java client's `BranchContext` names: a run ID, and then " STORE_ID/..." or " STORE_ID:..." for
@@ -118,8 +118,8 @@ impl TransactionDescription {
         let ages_ms: Option<Vec<_>> = votes.iter().map(|vote| vote.age_ms).collect();
         let own_vote = oldest_vote.filter(|_| is_coordinator_format(format_id));
         let context = own_vote.map_or(&[][..], |vote| &vote.coordinator_context);
-        let voters = decode_marked_context(context)
-            .filter(|_| MARKED_FORMAT_IDS.contains(&format_id))
+        let voters = decode_participant_list(context)
+            .filter(|_| ONE_SYNC_FORMAT_IDS.contains(&format_id))
             .unwrap_or_default();
         let participants = decode_context(context)
             .map_or_else(|| voters.iter().map(|voter| voter.store).collect(), |keys| keys.to_vec());
@@ -452,7 +452,7 @@ mod tests {
     use xalog_proto::HistoryPoint;
 
     use super::*;
-    use crate::id::{FORMAT_ID, encode_context, encode_marked_context};
+    use crate::id::{FORMAT_ID, encode_context, encode_participant_list};
 
     const PREPARE_TIME_UNIX_S: i64 = 1000;
 
@@ -495,7 +495,7 @@ mod tests {
             branches: branches.collect(),
             is_released: has_word("released"),
             retained_age_ms: has_word("expired").then_some(1000),
-            is_expired: has_word("below_watermark"),
+            is_expired: has_word("expired"),
             timeline_id: has_word("restored").into(),
             intact_history: vec![HistoryPoint { incarnation: 1, synced_position, ..Default::default() }],
             ..Default::default()
@@ -509,8 +509,8 @@ mod tests {
         let managers = [
             (131077, Vec::new()),
             (FORMAT_ID, encode_context(keys.into_iter())),
-            (FORMAT_ID, encode_marked_context(voters.into_iter())),
-            (xalog_proto::ORDERED_FORMAT_ID, encode_marked_context(voters.into_iter())),
+            (FORMAT_ID, encode_participant_list(voters.into_iter())),
+            (xalog_proto::ORDERED_FORMAT_ID, encode_participant_list(voters.into_iter())),
         ];
         // The third store is no participant. Results are for a foreign, an unmarked and a marked transaction.
         // "?" marks a decision that is not proven, and "!" a split.
@@ -535,9 +535,9 @@ mod tests {
             (["prepared", "expired", ""], ["", "rollback?", "rollback?"]),
             (["prepared", "expired rolled_back was_unknown", ""], ["", "rollback?", "rollback?"]),
             (["prepared expired", "prepared expired", ""], ["", "rollback?", "commit?"]),
-            (["prepared", "below_watermark", ""], ["", "", ""]),
-            (["prepared below_watermark", "committed below_watermark", ""], ["commit", "commit", "commit"]),
-            (["prepared", "prepared", "below_watermark"], ["", "rollback?", "commit?"]),
+            (["prepared", "expired", ""], ["", "", ""]),
+            (["prepared expired", "committed expired", ""], ["commit", "commit", "commit"]),
+            (["prepared", "prepared", "expired"], ["", "rollback?", "commit?"]),
             (["renamed", "", ""], ["", "", ""]),
             (["prepared", "committed heuristic", ""], ["commit?", "commit?", "commit?"]),
             (["prepared", "rolled_back heuristic", ""], ["rollback?", "rollback?", "commit?!"]),

@@ -10,7 +10,7 @@ use xalog_proto::{BranchState, ErrorCode, Response};
 
 use crate::{
     Decision, StoreKey,
-    id::{TransactionId, decode_marked_context},
+    id::{TransactionId, decode_participant_list},
     inquiry::{Answer, CommitRule, Evidence, Undecided, weigh_evidence},
     messages::build_conditional_commit,
     one_sync::{ResponseResult, call_store, extract_answer},
@@ -21,7 +21,7 @@ use crate::{
 /// No resolver rolls back a marked transaction that has every vote.
 fn shows_marked_vote(result: &ResponseResult) -> bool {
     let Ok(Response::GetBranch(branch)) = result else { return false };
-    branch.in_doubt.as_ref().is_some_and(|vote| decode_marked_context(&vote.coordinator_context).is_some())
+    branch.in_doubt.as_ref().is_some_and(|vote| decode_participant_list(&vote.coordinator_context).is_some())
 }
 
 impl Shared {

@@ -8,7 +8,7 @@ use xalog_proto::{ExpectedVote, GetBranchRequest, Request, RollbackCondition, Ro
 
 use crate::{
     Decision, StoreKey,
-    id::{TransactionId, decode_marked_context},
+    id::{TransactionId, decode_participant_list},
     inquiry::{Answer, CommitRule, Evidence, MissingAnswer, Undecided, collect_decision},
     messages::add_expected_vote,
     one_sync::{MarkedTransaction, ResponseResult, call_store, extract_answer},
@@ -39,7 +39,7 @@ impl Resolution {
 
 /// The participants of an unmarked transaction need not have equal contexts.
 pub(super) fn to_expected_vote(listed_vote: &ExpectedVote) -> ExpectedVote {
-    match decode_marked_context(&listed_vote.coordinator_context) {
+    match decode_participant_list(&listed_vote.coordinator_context) {
         Some(_) => listed_vote.clone(),
         None => ExpectedVote { owner: listed_vote.owner.clone(), ..Default::default() },
     }

@@ -17,7 +17,7 @@ use xalog_proto::{BranchFilter, RecoverRequest, Request, Response, Xid};
 
 use crate::{
     CoordinatorId, CoordinatorOptions, Decision, OpenError, StoreKey,
-    id::{MARKED_CONTEXT_VERSION, MARKED_FORMAT_IDS},
+    id::{ONE_SYNC_FORMAT_IDS, PARTICIPANT_LIST_VERSION},
     messages::{create_unexpected_response_error, send_probe},
     one_sync::{MarkedTransaction, ResponseResult, Transport, Undecided, call_store},
     recovery::resolution::report_unprovable_transaction,
@@ -41,7 +41,7 @@ pub async fn list_marked_transactions(
     let list_transactions = |format_id| async move {
         let filter = Some(BranchFilter {
             format_id,
-            coordinator_context_prefix: vec![MARKED_CONTEXT_VERSION],
+            coordinator_context_prefix: vec![PARTICIPANT_LIST_VERSION],
             min_age_ms: min_age.as_millis().try_into().unwrap_or(u32::MAX),
             resolver_group,
         });
@@ -65,7 +65,7 @@ pub async fn list_marked_transactions(
         }
     };
     // Requests that are sent together wake the node once.
-    Ok(try_join_all(MARKED_FORMAT_IDS.map(list_transactions)).await?.into_iter().flatten().collect())
+    Ok(try_join_all(ONE_SYNC_FORMAT_IDS.map(list_transactions)).await?.into_iter().flatten().collect())
 }
 
 /// Resolves the transactions of every coordinator but `excluded_owner`, once a branch has been prepared

@@ -7,7 +7,7 @@ use xalog_client::ClientError;
 use xalog_coordinator::{
     StoreKey,
     one_sync::{
-        MarkedTransaction, OrderedId, ResponseResult, Transport, Undecided, Voter, encode_marked_context,
+        MarkedTransaction, OrderedId, ResponseResult, Transport, Undecided, Voter, encode_participant_list,
     },
     resolver::compute_resolver_group,
 };
@@ -128,7 +128,7 @@ fn encodings_match_the_vectors() {
             Voter { store: parts[0].parse().unwrap(), incarnation, synced_position }
         };
         let voters: Vec<_> = voters.split(' ').map(parse_voter).collect();
-        assert_eq!(hex::encode(encode_marked_context(voters.iter().copied())), expected);
+        assert_eq!(hex::encode(encode_participant_list(voters.iter().copied())), expected);
         assert_eq!(decode_voters(expected), Some(voters));
     }
     for [context] in list_lines("unmarked") {

@@ -32,7 +32,7 @@ pub struct Usage {
 }
 
 #[derive(Default)]
-pub struct Admission {
+pub struct FlowControl {
     /// Padded, because every branch reads its neighbours in [`crate::engine::Node`].
     pub usage: CachePadded<Usage>,
     pub overcommit_queue: OvercommitQueue,
@@ -59,60 +59,60 @@ impl MemoryCharge {
     pub fn add_bytes(
         &mut self,
         byte_count: usize,
-        admission: &Admission,
+        flow_control: &FlowControl,
         limits: &Limits,
     ) -> Result<(), RequestError> {
         let usable_bytes = self.reserved_bytes + if self.is_read { UNRESERVED_READ_BYTES } else { 0 };
         let missing_bytes = (self.used_bytes + byte_count).saturating_sub(usable_bytes);
         if missing_bytes > 0 {
-            self.reserve_bytes(missing_bytes + MEMORY_RESERVATION_STEP, admission, limits)?;
+            self.reserve_bytes(missing_bytes + MEMORY_RESERVATION_STEP, flow_control, limits)?;
         }
         self.used_bytes += byte_count;
         Ok(())
     }
 
     /// The bytes stay reserved up to two steps, for the next request.
-    pub fn subtract_bytes(&mut self, byte_count: usize, admission: &Admission) {
+    pub fn subtract_bytes(&mut self, byte_count: usize, flow_control: &FlowControl) {
         self.used_bytes = self.used_bytes.saturating_sub(byte_count);
         self.release_bytes(
             self.reserved_bytes.saturating_sub(self.used_bytes + 2 * MEMORY_RESERVATION_STEP),
-            admission,
+            flow_control,
         );
     }
 
-    pub fn release_reservation(mut self, admission: &Admission) {
-        self.release_bytes(self.reserved_bytes, admission);
+    pub fn release_reservation(mut self, flow_control: &FlowControl) {
+        self.release_bytes(self.reserved_bytes, flow_control);
     }
 
     fn reserve_bytes(
         &mut self,
         byte_count: usize,
-        admission: &Admission,
+        flow_control: &FlowControl,
         limits: &Limits,
     ) -> Result<(), RequestError> {
         self.reserved_bytes += byte_count;
-        let total_bytes = admission.usage.memory_bytes.fetch_add(byte_count, Relaxed) + byte_count;
+        let total_bytes = flow_control.usage.memory_bytes.fetch_add(byte_count, Relaxed) + byte_count;
         let fits_read_memory = self.is_read
-            && admission.usage.read_memory_bytes.fetch_add(byte_count, Relaxed) + byte_count
+            && flow_control.usage.read_memory_bytes.fetch_add(byte_count, Relaxed) + byte_count
                 <= limits.get_min_read_memory_bytes();
         let limit = limits.max_branch_memory_bytes;
         if total_bytes <= limit || fits_read_memory {
             return Ok(());
         }
-        self.release_bytes(byte_count, admission);
+        self.release_bytes(byte_count, flow_control);
         let message =
             format!("branch memory would be {total_bytes} bytes, which exceeds the limit of {limit}");
         Err(RequestError::from_limit(OverloadLimit::BranchMemory, message))
     }
 
-    fn release_bytes(&mut self, byte_count: usize, admission: &Admission) {
+    fn release_bytes(&mut self, byte_count: usize, flow_control: &FlowControl) {
         if byte_count == 0 {
             return;
         }
         self.reserved_bytes -= byte_count;
-        admission.usage.memory_bytes.fetch_sub(byte_count, Relaxed);
+        flow_control.usage.memory_bytes.fetch_sub(byte_count, Relaxed);
         if self.is_read {
-            admission.usage.read_memory_bytes.fetch_sub(byte_count, Relaxed);
+            flow_control.usage.read_memory_bytes.fetch_sub(byte_count, Relaxed);
         }
     }
 }
@@ -129,7 +129,7 @@ fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
         + vote.list_increments().count() * COUNTER_OVERHEAD
 }
 
-impl Admission {
+impl FlowControl {
     /// Counts a prepared branch in place of the `reserved_bytes` of its workspace.
     pub fn add_prepared(
         &self,

@@ -13,7 +13,7 @@ mod requests;
 mod write_rate;
 
 pub use self::{
-    memory::{Admission, MemoryCharge},
+    memory::{FlowControl, MemoryCharge},
     overcommit::OvercommitQueue,
     queue::{AdmissionQueue, AdmissionTicket},
 };

@@ -3,7 +3,7 @@
 use xalog_proto::{Completion, ExecuteRequest, Request};
 
 use crate::{
-    admission::{Admission, MemoryCharge},
+    admission::{FlowControl, MemoryCharge},
     node::Node,
     operations::estimate_request_memory,
     request_error::RequestError,
@@ -33,13 +33,13 @@ pub fn check_context_length(coordinator_context: &[u8]) -> Result<(), RequestErr
 
 /// Branch memory that no workspace owns. Dropping it frees that memory.
 pub struct RequestCharge<'a> {
-    admission: &'a Admission,
+    flow_control: &'a FlowControl,
     memory: MemoryCharge,
 }
 
 impl Drop for RequestCharge<'_> {
     fn drop(&mut self) {
-        std::mem::take(&mut self.memory).release_reservation(self.admission);
+        std::mem::take(&mut self.memory).release_reservation(self.flow_control);
     }
 }
 
@@ -52,10 +52,10 @@ impl Node {
             check_context_length(&context)?;
             request.coordinator_context = context;
         }
-        let mut charge = RequestCharge { admission: &self.admission, memory: MemoryCharge::default() };
+        let mut charge = RequestCharge { flow_control: &self.flow_control, memory: MemoryCharge::default() };
         let byte_count = estimate_request_memory(&request.operations);
         if byte_count >= MIN_LARGE_REQUEST_BYTES {
-            charge.memory.add_bytes(byte_count, &self.admission, &self.options.limits)?;
+            charge.memory.add_bytes(byte_count, &self.flow_control, &self.options.limits)?;
         }
         Ok(charge)
     }

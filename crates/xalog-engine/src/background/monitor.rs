@@ -56,7 +56,7 @@ async fn run_monitor(node: &Arc<Node>) {
             let save_property = |name, value| node.save_property(name, value);
             let uptime_ms = node.retention_clock.advance_clock(&node.log, is_serving, save_property).await;
             if is_serving {
-                node.watermark_progress.advance_watermark(store, uptime_ms);
+                node.expiry_progress.advance_expiry_threshold(store, uptime_ms);
             }
         }
         if let Err(error) = update_space(node, needs) {
@@ -69,7 +69,7 @@ async fn run_monitor(node: &Arc<Node>) {
 }
 
 fn update_space(node: &Node, needs: SpaceNeeds) -> Result<(), LogError> {
-    let needs = needs.with_prepared_bytes(node.admission.get_prepared_bytes());
+    let needs = needs.with_prepared_bytes(node.flow_control.get_prepared_bytes());
     node.space.update_state(node.get_store_view(), needs, node.cleaner.needs_deletes())?;
     let free_bytes = node.space.get_free_bytes_for_values();
     if node.space.is_space_urgent() || node.log.is_out_of_space() || node.cleaner.is_plan_outdated(free_bytes)

@@ -67,7 +67,7 @@ pub struct Cleaner {
     /// Since when deletes are refused for lack of space, and no pass, merge or checkpoint can free any.
     stall_start_time: Mutex<Option<Instant>>,
     unreadable_victims: UnreadableVictims,
-    /// Held during a sweep too, which has claimed the best victims.
+    /// Held during a sweep too, which has reserved the best victims.
     planning_lock: tokio::sync::Mutex<()>,
     /// A large record is in memory twice while it is copied, so only one pass at a time copies one.
     large_batch_lock: tokio::sync::Mutex<()>,
@@ -208,7 +208,7 @@ impl Cleaner {
         let result = plan.run_sweep(store, checkpointer).await;
         *self.last_sweep_times.lock() = Some(start_time..Instant::now());
         let mut table = store.state.segments.lock();
-        plan.list_claimed_segments().for_each(|segment| table.release_segment(segment));
+        plan.list_reserved_segments().for_each(|segment| table.release_segment(segment));
         result.inspect(|()| store.counters.add_index_sweep())
     }
 

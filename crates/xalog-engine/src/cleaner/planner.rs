@@ -1,4 +1,4 @@
-//! Applies the policy to the segment table, and claims the segments of the work that it chooses.
+//! Applies the policy to the segment table, and reserves the segments of the work that it chooses.
 
 use std::{collections::BTreeSet, sync::atomic::Ordering};
 
@@ -158,12 +158,12 @@ impl Cleaner {
         match work? {
             Work::Sweep(plan) if !has_other_work => {
                 table.liveness = LivenessTracker::default();
-                plan.list_claimed_segments().for_each(|segment| table.claim_segment(segment));
+                plan.list_reserved_segments().for_each(|segment| table.reserve_segment(segment));
                 Some(Work::Sweep(plan))
             }
             Work::Pass(victims) if !has_other_work || urgency >= 1.0 => {
                 let victims: Vec<_> = victims.iter().map(|victim| victim.segment).collect();
-                victims.iter().for_each(|victim| table.claim_segment(*victim));
+                victims.iter().for_each(|victim| table.reserve_segment(*victim));
                 let write_rate = store.log.get_write_rate().max(MIN_PACED_WRITE_RATE);
                 let read_rate = MIN_PACE_FACTOR * write_rate as f64 / (1.0 - urgency);
                 Some(Work::Pass(PassPlan::new(&table, victims, start, output_size, read_rate)))

@@ -32,7 +32,7 @@ pub struct SweepPlan {
 
 impl SweepPlan {
     /// A damaged segment stays marked as such. No pass is planned during a sweep, even if a repair ends that.
-    pub fn list_claimed_segments(&self) -> impl Iterator<Item = SegmentId> {
+    pub fn list_reserved_segments(&self) -> impl Iterator<Item = SegmentId> {
         self.targets.iter().filter(|target| !target.is_damaged).map(|target| target.segment)
     }
 

@@ -1,7 +1,7 @@
 //! Scans a snapshot in the order of the log, which reads the disk sequentially.
 //!
 //! Each cursor stands for a fixed set of rows, which its result's rows and cursors partition. So a request can be
-//! repeated, and depends on no state but the snapshot. Keys come from the records that hold the marked values.
+//! repeated, and depends on no state but the snapshot. Keys come from the records that hold the live values.
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,7 +25,7 @@ use crate::{
         snapshot_read::{Selection, SnapshotRead},
     },
     request_error::RequestError,
-    snapshots::marks::{MAX_MARKED_SCAN_COUNT, ScanMarks, SegmentMarks, SweepStep},
+    snapshots::live_offsets::{LiveOffsets, MAX_LOG_ORDER_SCAN_COUNT, SegmentOffsets, SweepStep},
     state::values::{ReadFailure, ValueReader, verify_stored_value},
     tuning::{MAX_SCAN_READ_BYTES, MAX_SNAPSHOT_PAGE_BYTES, ROW_OVERHEAD},
 };
@@ -149,7 +149,7 @@ impl RecordPage<'_> {
 fn read_page(
     read: &SnapshotRead,
     node: &Node,
-    marks: &SegmentMarks,
+    live_offsets: &SegmentOffsets,
     Location { segment, offset }: Location,
     position: RecordPosition,
 ) -> Result<(Vec<KeyValue>, Option<Cursor>), ReadFailure> {
@@ -157,8 +157,8 @@ fn read_page(
         read,
         node,
         segment,
-        walk: RecordWalk::new(&node.log, segment, position, marks.end_offset, MAX_SCAN_READ_BYTES),
-        offsets: &marks.offsets[marks.offsets.partition_point(|other| *other < offset)..],
+        walk: RecordWalk::new(&node.log, segment, position, live_offsets.end_offset, MAX_SCAN_READ_BYTES),
+        offsets: &live_offsets.offsets[live_offsets.offsets.partition_point(|other| *other < offset)..],
         max_read_bytes: MAX_SNAPSHOT_PAGE_BYTES,
         bytes: Vec::with_capacity(MAX_SNAPSHOT_PAGE_BYTES),
         lengths: Vec::new(),
@@ -204,7 +204,7 @@ impl OperationExecutor<'_> {
         let (selection, start_key) = match &cursor {
             Cursor::ChangedKeys(key) => (Selection::ChangedKeys, key),
             Cursor::DamagedRecords(location, key) => (Selection::SegmentRemainder(*location), key),
-            _ => return self.read_marked_values(snapshot_id, query, cursor).await,
+            _ => return self.read_live_values(snapshot_id, query, cursor).await,
         };
         query.range.start = query.range.start.max(to_row_key(start_key));
         let mut page = self.read_snapshot(snapshot_id, query, selection).await?;
@@ -215,7 +215,7 @@ impl OperationExecutor<'_> {
         Ok(build_result(page, next_cursor))
     }
 
-    async fn read_marked_values(
+    async fn read_live_values(
         &mut self,
         snapshot_id: u64,
         query: ScanQuery,
@@ -226,32 +226,33 @@ impl OperationExecutor<'_> {
         if query.range.start >= query.range.end {
             return Ok(build_result(OperationResult::default(), None));
         }
-        let marks = snapshots.marks.get_or_add_scan(
+        let live_offsets = snapshots.live_offsets.get_or_add_scan(
             snapshot_id,
             &query.range,
-            self.node.options.get_scan_mark_bytes(),
+            self.node.options.get_scan_offset_bytes(),
         );
         let read = Arc::new(SnapshotRead { snapshot_id, snapshot, query, selection: Selection::AllKeys });
         let (start, position) = match cursor {
             Cursor::Segments(segment) => (Location { segment, offset: 0 }, RecordPosition::default()),
             Cursor::Records(location, position) => (location, position),
-            _ => return self.start_scan(&read, marks).await,
+            _ => return self.start_scan(&read, live_offsets).await,
         };
-        let Some(marks) = marks else {
+        let Some(live_offsets) = live_offsets else {
             let message = format!(
-                "{MAX_MARKED_SCAN_COUNT} other scans in log order have started while this one was idle"
+                "{MAX_LOG_ORDER_SCAN_COUNT} other scans in log order have started while this one was idle"
             );
             return Err(RequestError::new(ErrorCode::Overloaded, message));
         };
-        let Some(segment_marks) = marks.get_segment_marks(start.segment) else {
-            self.advance_sweep(&read, &marks, Some(start.segment)).await?;
+        let Some(segment_offsets) = live_offsets.get_segment_offsets(start.segment) else {
+            self.advance_sweep(&read, &live_offsets, Some(start.segment)).await?;
             return Ok(build_result(OperationResult::default(), [cursor]));
         };
-        let next_segment = segment_marks.next_segment.filter(|_| matches!(cursor, Cursor::Segments(_)));
+        let next_segment = segment_offsets.next_segment.filter(|_| matches!(cursor, Cursor::Segments(_)));
         let (rows, next_cursor) = loop {
-            let marks = segment_marks.clone();
-            let read_page =
-                move |read: &SnapshotRead, node: &Node, _| read_page(read, node, &marks, start, position);
+            let live_offsets = segment_offsets.clone();
+            let read_page = move |read: &SnapshotRead, node: &Node, _| {
+                read_page(read, node, &live_offsets, start, position)
+            };
             let (rows, next_cursor) = self.run_in_snapshot(&read, MAX_SNAPSHOT_PAGE_BYTES, read_page).await?;
             let byte_count = rows.iter().map(|row| row.key.len() + row.value.len() + ROW_OVERHEAD).sum();
             if self.try_charge_scan(estimate_result_memory(rows.len(), byte_count))? {
@@ -262,7 +263,7 @@ impl OperationExecutor<'_> {
             self.wait_for_overcommit().await?;
         };
         if !matches!(next_cursor, Some(Cursor::Records(..))) {
-            marks.finish_segment(start.segment);
+            live_offsets.finish_segment(start.segment);
         }
         let page = OperationResult { rows, ..OperationResult::default() };
         Ok(build_result(page, next_cursor.into_iter().chain(next_segment.map(Cursor::Segments))))
@@ -271,14 +272,14 @@ impl OperationExecutor<'_> {
     async fn start_scan(
         &mut self,
         read: &Arc<SnapshotRead>,
-        marks: Option<Arc<ScanMarks>>,
+        live_offsets: Option<Arc<LiveOffsets>>,
     ) -> Result<OperationResult, RequestError> {
-        let Some(marks) = marks else { return Ok(require_key_order()) };
-        self.advance_sweep(read, &marks, None).await?;
-        let cursors = match marks.get_summary() {
+        let Some(live_offsets) = live_offsets else { return Ok(require_key_order()) };
+        self.advance_sweep(read, &live_offsets, None).await?;
+        let cursors = match live_offsets.get_summary() {
             None => vec![Cursor::Start],
             Some(summary) if summary.is_faster_in_key_order => {
-                self.node.snapshots.marks.remove_scan(&marks);
+                self.node.snapshots.live_offsets.remove_scan(&live_offsets);
                 return Ok(require_key_order());
             }
             Some(summary) => {
@@ -292,13 +293,13 @@ impl OperationExecutor<'_> {
     async fn advance_sweep(
         &mut self,
         read: &Arc<SnapshotRead>,
-        marks: &Arc<ScanMarks>,
+        live_offsets: &Arc<LiveOffsets>,
         segment: Option<SegmentId>,
     ) -> Result<(), RequestError> {
-        let (marks, now) = (marks.clone(), Instant::now());
+        let (live_offsets, now) = (live_offsets.clone(), Instant::now());
         let advance = move |read: &SnapshotRead, node: &Node, _| {
             let thread_count = node.environment.scheduler.get_parallelism();
-            Ok(marks.advance_sweep(&node.state.index, &read.snapshot, segment, now, thread_count)?)
+            Ok(live_offsets.advance_sweep(&node.state.index, &read.snapshot, segment, now, thread_count)?)
         };
         match self.run_in_snapshot(read, 0, advance).await? {
             SweepStep::Advanced => {}

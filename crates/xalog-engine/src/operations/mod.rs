@@ -132,7 +132,7 @@ impl<'a> OperationExecutor<'a> {
                 self.run_operation(operation).await.map_err(|refusal| refusal.with_operation_index(index))?,
             );
         }
-        self.lock_workspace()?.memory.subtract_bytes(self.request_memory, &self.node.admission);
+        self.lock_workspace()?.memory.subtract_bytes(self.request_memory, &self.node.flow_control);
         Ok(results)
     }
 
@@ -273,7 +273,7 @@ impl<'a> OperationExecutor<'a> {
     }
 
     pub fn charge_memory(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), RequestError> {
-        workspace.memory.add_bytes(byte_count, &self.node.admission, &self.node.options.limits)
+        workspace.memory.add_bytes(byte_count, &self.node.flow_control, &self.node.options.limits)
     }
 
     fn add_branch_bytes(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), RequestError> {
@@ -319,7 +319,7 @@ impl<'a> OperationExecutor<'a> {
         let state = workspace.keys.get_mut(key).expect("the key is locked");
         let replaced_length = state.write.replace(value).flatten().map_or(0, |value| value.len());
         workspace.byte_count -= replaced_length;
-        workspace.memory.subtract_bytes(replaced_length, &self.node.admission);
+        workspace.memory.subtract_bytes(replaced_length, &self.node.flow_control);
         self.add_branch_bytes(&mut workspace, length)
     }
 

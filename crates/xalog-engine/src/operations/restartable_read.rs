@@ -52,7 +52,7 @@ impl OperationExecutor<'_> {
     ) -> Result<(), RequestError> {
         {
             let mut workspace = self.lock_workspace()?;
-            workspace.release(self.owner, &self.node.locks, &self.node.admission);
+            workspace.release(self.owner, &self.node.locks, &self.node.flow_control);
             *workspace = Workspace { memory: MemoryCharge::for_read(), ..Workspace::default() };
             self.charge_memory(&mut workspace, request_bytes)?;
         }
@@ -65,7 +65,7 @@ impl OperationExecutor<'_> {
             // After a timeout, the next attempt is refused or flags the key.
             StalledWait { key, .. } => drop(self.try_wait_for_writers(&key, Instant::now()).await?),
         }
-        self.lock_workspace()?.memory.subtract_bytes(request_bytes, &self.node.admission);
+        self.lock_workspace()?.memory.subtract_bytes(request_bytes, &self.node.flow_control);
         Ok(())
     }
 }

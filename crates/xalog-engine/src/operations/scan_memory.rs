@@ -46,7 +46,8 @@ impl OperationExecutor<'_> {
         self.release_scan_memory()?;
         let (release_signal, release) = oneshot::channel();
         self.lock_workspace()?.release_signal = Some(release_signal);
-        let permit = self.node.admission.overcommit_queue.acquire_permit(self.wait_parameters.get_deadline());
+        let permit =
+            self.node.flow_control.overcommit_queue.acquire_permit(self.wait_parameters.get_deadline());
         tokio::select! {
             biased;
             _ = release => {}
@@ -71,7 +72,7 @@ impl OperationExecutor<'_> {
     fn release_plan_charge(&mut self) -> Result<(), RequestError> {
         let byte_count = std::mem::take(&mut self.scan_memory.charged_bytes);
         if byte_count > 0 {
-            self.lock_workspace()?.memory.subtract_bytes(byte_count, &self.node.admission);
+            self.lock_workspace()?.memory.subtract_bytes(byte_count, &self.node.flow_control);
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::{
 use tokio::runtime::Handle;
 
 use crate::{
-    admission::Admission,
+    admission::FlowControl,
     checkpoint::EncodedBranches,
     error::StoreError,
     format::{keys::describe_key, records::PrepareRecord},
@@ -21,13 +21,13 @@ use crate::{
 #[derive(Default)]
 pub struct RestoredLocks {
     pub locks: LockTable,
-    pub admission: Admission,
+    pub flow_control: FlowControl,
 }
 
 impl RestoredLocks {
     /// No limit applies here. The branches held these locks together before, so none can conflict.
     fn add_branch(&self, vote: &PrepareRecord) -> Result<(), StoreError> {
-        let Self { locks, admission } = self;
+        let Self { locks, flow_control } = self;
         // Ranges come first, while the branch has no key lock.
         let acquire_range = |range| locks.try_acquire_range(range, &vote.id, |_| false).is_ok();
         let has_ranges = vote.ranges.iter().all(|range| range.start < range.end && acquire_range(range));
@@ -38,7 +38,7 @@ impl RestoredLocks {
                 Acquisition::Granted(_)
             )
         });
-        if !(has_keys && has_ranges && admission.add_prepared(vote, 0, usize::MAX).is_ok()) {
+        if !(has_keys && has_ranges && flow_control.add_prepared(vote, 0, usize::MAX).is_ok()) {
             return Err(StoreError::IndexDamaged(format!(
                 "the locks of branch {} conflict with another branch's",
                 vote.id
@@ -97,7 +97,7 @@ impl RestoredLocks {
     fn remove_branch(&self, vote: &PrepareRecord) {
         vote.keys.iter().for_each(|locked| self.locks.release_key(&locked.key, &vote.id, 0));
         self.locks.release_ranges(&vote.ranges, &vote.id, 0);
-        self.admission.remove_prepared(vote);
+        self.flow_control.remove_prepared(vote);
     }
 }
 

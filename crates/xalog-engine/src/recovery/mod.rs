@@ -27,7 +27,7 @@ use xalog_log::{
 use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::{
-    admission::Admission,
+    admission::FlowControl,
     checkpoint::{
         CHECKPOINT_COPY_FILE_NAME, CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches,
         InheritedBacklog, PublishedCheckpoint,
@@ -129,7 +129,7 @@ pub(crate) struct RecoveredStore {
     pub log: Log,
     pub state: State,
     pub locks: LockTable,
-    pub admission: Admission,
+    pub flow_control: FlowControl,
     pub space: DiskSpace,
     pub checkpointer: Checkpointer,
     pub known_timelines: KnownTimelines,
@@ -233,7 +233,7 @@ fn assemble_store(
     // Every step that can fail precedes the start of the log's threads.
     let (
         RecoveredState { state, checkpoint_position, replayed_bytes, last_vote_sequence, .. },
-        RestoredLocks { locks, admission },
+        RestoredLocks { locks, flow_control },
     ) = if let Some(replay) = standby_replay {
         replay.recovered.state.index.reconcile_directory()?;
         restore_locks(replay.finish(&mut log)?)?
@@ -287,7 +287,7 @@ fn assemble_store(
         log,
         state,
         locks,
-        admission,
+        flow_control,
         space: DiskSpace::new(reserve),
         checkpointer: Checkpointer::new(index_directory, published, replayed_bytes),
         known_timelines,

@@ -90,7 +90,7 @@ pub struct Promotion {
 }
 
 /// Lock order: `current`, then `staged` or `source`.
-struct Shared {
+struct StandbyState {
     environment: Environment,
     reserve: Arc<Reserve>,
     index_directory: PathBuf,
@@ -107,13 +107,13 @@ struct Shared {
 }
 
 /// A failed replay is discarded, because promotion can always recover as a restart does.
-pub struct Standby(Arc<Shared>);
+pub struct Standby(Arc<StandbyState>);
 
 impl Standby {
     /// `options` must have the index and cache sizes that the promoted engine gets.
     pub fn start(environment: Environment, data_directory: &Path, options: EngineOptions) -> Self {
         let (environment, reserve) = attach_reserve(environment, data_directory);
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(StandbyState {
             environment,
             reserve,
             index_directory: data_directory.join(INDEX_DIRECTORY_NAME),
@@ -161,7 +161,7 @@ impl Standby {
     /// Stops the replay. `log` must be the log that was last reported.
     pub fn stop_for_promotion(&self, log: FollowerLog) -> Promotion {
         self.stop_replay();
-        let Shared { environment, reserve, current, staged, .. } = &*self.0;
+        let StandbyState { environment, reserve, current, staged, .. } = &*self.0;
         let replays = [current, staged].into_iter().filter_map(|slot| slot.lock().take());
         let replays = replays.filter(|replay| Arc::ptr_eq(&replay.directory, log.get_directory())).collect();
         Promotion {
@@ -184,7 +184,7 @@ impl Drop for Standby {
     }
 }
 
-impl Shared {
+impl StandbyState {
     /// Returns `None` once the standby has stopped.
     fn get_source(&self) -> Option<(Arc<LogDirectory>, LogTip)> {
         self.source.lock().clone().filter(|_| !self.is_stopped.load(Ordering::SeqCst))

@@ -29,7 +29,7 @@ use xalog_platform::file_system::ReadMode;
 use xalog_proto::{
     AdvanceSnapshotRequest, AdvanceSnapshotResponse, CreateSnapshotRequest, CreateSnapshotResponse,
     ErrorCode, ReleaseSnapshotRequest, ReleaseSnapshotResponse, Response, compute_prefix_end,
-    list_marked_voters,
+    list_one_sync_voters,
 };
 
 use crate::{
@@ -149,7 +149,7 @@ impl Node {
         let snapshot_id = self.environment.scheduler.generate_random().max(1);
         // Scans sort the memtable's keys, and the writes in doubt get a tree.
         let memory_bytes =
-            2 * (self.state.index.get_memtable_bytes() + self.admission.get_prepared_bytes() as usize);
+            2 * (self.state.index.get_memtable_bytes() + self.flow_control.get_prepared_bytes() as usize);
         self.snapshots.add_lease(snapshot_id, &request, memory_bytes, permissions)?;
         let mut parameters = Parameters {
             exact_range,
@@ -509,7 +509,7 @@ fn choose_visibilities(
                 CommitProof::SameOwner if trusts_messages => Visibility::Shown,
                 // Without a list of participants, a sibling may still vote after the cuts.
                 CommitProof::Missing
-                    if list_marked_voters(
+                    if list_one_sync_voters(
                         branch.vote.id.get_format_id(),
                         &branch.vote.coordinator_context,
                     )

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use xalog_log::Manifest;
 use xalog_proto::{
-    BranchState, OutcomeExpiry, StoreKey, TransactionBranch, VoteTime, Voter, list_marked_voters,
+    BranchState, OutcomeExpiry, StoreKey, TransactionBranch, VoteTime, Voter, list_one_sync_voters,
 };
 
 use crate::{
@@ -28,7 +28,7 @@ use crate::{
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Question {
     pub id: BranchId,
-    /// Empty unless the transaction is marked.
+    /// Empty unless the vote has a participant list.
     voters: Vec<Voter>,
     /// An upper bound. Unknown after a restart of the branch's store.
     age_ms: Option<u64>,
@@ -38,7 +38,7 @@ pub struct Question {
 }
 
 fn list_voters(vote: &PrepareRecord) -> Vec<Voter> {
-    list_marked_voters(vote.id.get_format_id(), &vote.coordinator_context)
+    list_one_sync_voters(vote.id.get_format_id(), &vote.coordinator_context)
 }
 
 impl Question {
@@ -85,7 +85,7 @@ pub fn choose_visibility(
     manifest: &Manifest,
     start_sequence: u64,
 ) -> Visibility {
-    let is_marked = !list_voters(&branch.vote).is_empty();
+    let has_participant_list = !list_voters(&branch.vote).is_empty();
     match evidence {
         // The commit may be that of the earlier transaction.
         Evidence::Committed if is_reused => Visibility::Refused,
@@ -94,8 +94,8 @@ pub fn choose_visibility(
         // The store may have acknowledged a commit, after which the others' outcomes were released.
         _ if precedes_accepted_loss(manifest, branch.sequence) => Visibility::Refused,
         // Unlike in a backup, the votes do not suffice: the owner may still withdraw one.
-        Evidence::Inconclusive if is_marked => Visibility::FollowsDecision,
-        _ if !is_marked && branch.sequence <= start_sequence => Visibility::Flagged,
+        Evidence::Inconclusive if has_participant_list => Visibility::FollowsDecision,
+        _ if !has_participant_list && branch.sequence <= start_sequence => Visibility::Flagged,
         _ => Visibility::Hidden,
     }
 }
@@ -139,7 +139,7 @@ pub(super) fn collect_evidence(
         // xalog's own managers release a commit only after every acknowledgement.
         match OutcomeExpiry::from_format_id(question.id.get_format_id()) {
             OutcomeExpiry::Never => false,
-            OutcomeExpiry::BelowWatermark => matches!(coverage, Some(Coverage::Expired { .. })),
+            OutcomeExpiry::BelowThreshold => matches!(coverage, Some(Coverage::Expired { .. })),
             OutcomeExpiry::AfterRetention => coverage.is_some(),
         }
     };

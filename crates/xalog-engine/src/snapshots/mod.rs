@@ -1,7 +1,7 @@
 //! Snapshots, and the leases that bound their time, memory and disk space. See `docs/reads.md`.
 //!
 //! [`creation`] has the protocol, which takes a [`cut`]. [`evidence`] chooses which of the cut's branches in doubt
-//! are shown, and [`rows`] applies their writes. [`marks`] finds the rows for a scan in log order.
+//! are shown, and [`rows`] applies their writes. [`live_offsets`] finds the rows for a scan in log order.
 
 mod commit_proof;
 pub mod creation;
@@ -9,7 +9,7 @@ mod cut;
 mod evidence;
 mod hold_budget;
 mod late_votes;
-pub mod marks;
+pub mod live_offsets;
 mod message_budget;
 pub mod position;
 pub mod rows;
@@ -31,7 +31,8 @@ use xalog_index::Index;
 use xalog_proto::{CreateSnapshotRequest, ErrorCode};
 
 use self::{
-    hold_budget::HoldBudget, marks::MarkTable, message_budget::MessageBudget, rows::Snapshot, stage::Stage,
+    hold_budget::HoldBudget, live_offsets::LiveOffsetCache, message_budget::MessageBudget, rows::Snapshot,
+    stage::Stage,
 };
 use crate::{request_error::RequestError, xa::authorization::CallerPermissions};
 
@@ -124,7 +125,7 @@ pub struct SnapshotTable {
     hold_budget: Arc<HoldBudget>,
     message_budget: MessageBudget,
     scan_permits: Semaphore,
-    pub marks: MarkTable,
+    pub live_offsets: LiveOffsetCache,
 }
 
 impl Default for SnapshotTable {
@@ -134,7 +135,7 @@ impl Default for SnapshotTable {
             hold_budget: Arc::default(),
             message_budget: MessageBudget::default(),
             scan_permits: Semaphore::new(MAX_SCAN_COUNT),
-            marks: MarkTable::default(),
+            live_offsets: LiveOffsetCache::default(),
         }
     }
 }
@@ -220,7 +221,7 @@ impl SnapshotTable {
     pub fn release_snapshot(&self, snapshot_id: u64) {
         // Its memory is freed after the mutex.
         let _lease = self.leases.lock().by_id.remove(&snapshot_id);
-        self.marks.remove_unused(Some(snapshot_id));
+        self.live_offsets.remove_unused(Some(snapshot_id));
     }
 
     /// Frees the expired snapshots, and charges the others for the index tables that only they keep.
@@ -234,7 +235,7 @@ impl SnapshotTable {
         expiries.truncate(MAX_SNAPSHOT_COUNT);
         let cuts: Vec<_> = by_id.values().filter_map(|lease| lease.stage.get_cut().cloned()).collect();
         drop(leases);
-        self.marks.remove_unused(None);
+        self.live_offsets.remove_unused(None);
         for cut in cuts {
             cut.segments.set_external_bytes(index.measure_obsolete_tables(&cut.view));
         }

@@ -19,7 +19,9 @@ use tokio::{sync::SetOnce, time::Instant};
 use xalog_access::{Permissions, Subject};
 use xalog_index::Key;
 use xalog_log::{Location, LogDirectory, SegmentId};
-use xalog_proto::{BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch, list_marked_voters};
+use xalog_proto::{
+    BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch, list_one_sync_voters,
+};
 
 use super::commit_owners::CommitOwners;
 use crate::{
@@ -32,7 +34,7 @@ use crate::{
     request_error::RequestError,
     state::{
         segments::UsageChanges,
-        stream_presence::StreamBinding,
+        stream_liveness::StreamBinding,
         workspace::{HeldIncrement, Workspace},
     },
     tuning::BRANCH_SHARD_COUNT,
@@ -47,7 +49,7 @@ pub struct ActiveBranch {
     pub start_time: Instant,
     pub deadline: Instant,
     /// Of the stream to which the branch is bound.
-    pub presence: Option<StreamBinding>,
+    pub liveness: Option<StreamBinding>,
     pub workspace: Mutex<Workspace>,
 }
 
@@ -57,7 +59,7 @@ impl ActiveBranch {
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
-        self.deadline <= now || self.presence.as_ref().is_some_and(StreamBinding::is_absent)
+        self.deadline <= now || self.liveness.as_ref().is_some_and(StreamBinding::is_unresponsive)
     }
 }
 
@@ -110,10 +112,10 @@ impl PreparedBranch {
     }
 
     /// Keeps the vote in the history for as long as its decision in the segment `head`, if a change feed may read it.
-    /// A snapshot's position lists a marked vote whatever its outcome.
+    /// A snapshot's position lists a one-sync vote whatever its outcome.
     pub(crate) fn record_reference(&self, directory: &LogDirectory, head: SegmentId, is_committed: bool) {
         if is_committed
-            || !list_marked_voters(self.vote.id.get_format_id(), &self.vote.coordinator_context).is_empty()
+            || !list_one_sync_voters(self.vote.id.get_format_id(), &self.vote.coordinator_context).is_empty()
         {
             directory.record_reference(head, self.location.segment);
         }
@@ -202,7 +204,7 @@ pub enum BranchLookup {
         is_heuristic: bool,
     },
     Released,
-    /// An ordered ID below the watermark, without a record.
+    /// An ordered ID below the expiry threshold, without a record.
     Expired,
 }
 
@@ -232,7 +234,7 @@ impl RequestError {
             ),
             BranchLookup::Expired => (
                 ErrorCode::OutcomeExpired,
-                "its start time is below the store's watermark, so any outcome of it has expired; if the XID is \
+                "its start time is below the store's expiry threshold, so any outcome of it has expired; if the XID is \
                  recent, check the clock of its client"
                     .into(),
             ),

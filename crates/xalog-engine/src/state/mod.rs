@@ -10,7 +10,7 @@ pub mod retention;
 pub mod scan_gaps;
 pub mod sealed_identity;
 pub mod segments;
-pub mod stream_presence;
+pub mod stream_liveness;
 pub mod values;
 pub mod workspace;
 

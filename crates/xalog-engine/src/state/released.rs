@@ -1,8 +1,8 @@
-//! Which outcomes the node may discard: released XID ranges, the watermark, and the optional retention period.
+//! Which outcomes the node may discard: released XID ranges, the expiry threshold, and the optional retention period.
 //!
-//! The watermark of ordered IDs is stored as a range that starts at the empty global transaction ID, which no request
-//! can name. So it is logged, replicated, cleaned and rebuilt as a release is, and absorbs the ranges below it. Its
-//! end is a bare time, and thus touches no range of longer IDs.
+//! The expiry threshold of ordered IDs is stored as a range that starts at the empty global transaction ID, which no
+//! request can name. So it is logged, replicated, cleaned and rebuilt as a release is, and absorbs the ranges below it.
+//! Its end is a bare time, and thus touches no range of longer IDs.
 
 use std::sync::Arc;
 
@@ -23,15 +23,15 @@ pub type ReleasedRanges = RangeSet;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Coverage {
     Released,
-    Expired { watermark_ms: u64 },
+    Expired { threshold_ms: u64 },
 }
 
 impl Coverage {
-    /// A branch may stay in doubt until the watermark has passed its XID. Its siblings still need its outcome.
+    /// A branch may stay in doubt until the expiry threshold has passed its XID. Its siblings still need its outcome.
     pub fn includes_outcome(self, decision_time_unix_s: u32) -> bool {
         match self {
             Self::Released => true,
-            Self::Expired { watermark_ms } => u64::from(decision_time_unix_s) < watermark_ms / 1000,
+            Self::Expired { threshold_ms } => u64::from(decision_time_unix_s) < threshold_ms / 1000,
         }
     }
 }
@@ -51,12 +51,12 @@ impl ReleasedRanges {
     pub fn find_coverage(&self, transaction_key: &[u8]) -> Option<Coverage> {
         let (start, end) = self.find_range(transaction_key)?;
         Some(match start.len() {
-            PREFIX_LENGTH => Coverage::Expired { watermark_ms: decode_bound_time_ms(end) },
+            PREFIX_LENGTH => Coverage::Expired { threshold_ms: decode_bound_time_ms(end) },
             _ => Coverage::Released,
         })
     }
 
-    pub fn get_watermark_ms(&self) -> Option<u64> {
+    pub fn get_expiry_threshold_ms(&self) -> Option<u64> {
         self.find_range(&to_ordered_range(0).start).map(|(_, end)| decode_bound_time_ms(end))
     }
 }

@@ -180,10 +180,10 @@ impl SegmentTable {
     }
 
     /// For a pass or a sweep.
-    pub fn claim_segment(&mut self, segment: SegmentId) {
+    pub fn reserve_segment(&mut self, segment: SegmentId) {
         assert!(
             self.segments[&segment].availability == Availability::Cleanable,
-            "{segment} is claimed twice"
+            "{segment} is reserved twice"
         );
         self.set_availability(segment, Availability::Busy);
         self.liveness.start_tracking(segment);

@@ -6,7 +6,7 @@ use tokio::sync::oneshot;
 use xalog_index::Key;
 
 use crate::{
-    admission::{Admission, MemoryCharge},
+    admission::{FlowControl, MemoryCharge},
     format::{
         branch_id::BranchId,
         keys::KeyRange,
@@ -142,7 +142,7 @@ impl Workspace {
     }
 
     /// Releases everything, and wakes a request that is waiting for a lock. May be repeated.
-    pub fn release(&mut self, owner: &BranchId, locks: &LockTable, admission: &Admission) {
+    pub fn release(&mut self, owner: &BranchId, locks: &LockTable, flow_control: &FlowControl) {
         let finished = std::mem::replace(self, Self { is_finished: true, ..Self::default() });
         for hold in finished.escrow_holds.values() {
             hold.counter.lock().release_reservation(hold.reservation, 0);
@@ -152,6 +152,6 @@ impl Workspace {
             locks.release_key(key, owner, 0);
         }
         locks.release_ranges(&finished.ranges, owner, 0);
-        finished.memory.release_reservation(admission);
+        finished.memory.release_reservation(flow_control);
     }
 }

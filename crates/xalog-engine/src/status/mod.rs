@@ -139,7 +139,7 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         rolled_back_count: count_outcomes(BranchState::RolledBack),
         read_only_count: count_outcomes(BranchState::ReadOnly),
         released_range_count: filter.released.get_range_count() as u64,
-        branch_memory_bytes: node.admission.usage.memory_bytes.load(Ordering::Relaxed) as u64,
+        branch_memory_bytes: node.flow_control.usage.memory_bytes.load(Ordering::Relaxed) as u64,
         lock_wait_count: load(&counters.lock_wait_count),
         escrow_wait_count: load(&counters.escrow_wait_count),
         lock_conflict_count: load(&counters.lock_conflict_count),

@@ -26,10 +26,10 @@ use crate::{
     xa::{
         authorization::{CallerPermissions, authorize_branch},
         epoch_gaps::is_unused_range,
+        expiry_threshold::{get_range_count_limit, parse_start_time_ms},
         release_bounds::parse_release_bounds,
         update::{Update, append_with_mode},
         vote_fence::{ConditionalRollback, take_fence},
-        watermark::{get_range_count_limit, parse_start_time_ms},
     },
 };
 
@@ -317,7 +317,8 @@ impl Node {
         })
     }
 
-    /// Below the watermark no branch starts, so `range` needs no record. Unlike a release, it may have open branches.
+    /// Below the expiry threshold no branch starts, so `range` needs no record. Unlike a release, it may have open
+    /// branches.
     fn finish_expired_range(&self, first: &BranchId, range: &KeyRange) -> Result<(), RequestError> {
         let mut shards = self.state.branches.lock_all_shards();
         check_range_decided(&shards, first, range)?;
@@ -361,7 +362,7 @@ impl Node {
         for shard in &mut shards {
             for branch in list_active_branches(shard, first, &range) {
                 shard.active.remove(&branch.id);
-                branch.workspace.lock().release(&branch.id, &self.locks, &self.admission);
+                branch.workspace.lock().release(&branch.id, &self.locks, &self.flow_control);
             }
         }
         self.state.apply_release(range);

@@ -102,7 +102,7 @@ impl Node {
             return Err(RequestError::from_invalid_argument("new_xid requires COMPLETION_PREPARE"));
         }
         let wait_parameters = WaitParameters::for_execute(&request);
-        if request.bind_to_stream && origin.presence.is_none() {
+        if request.bind_to_stream && origin.liveness.is_none() {
             return Err(RequestError::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
         }
         let permissions = origin.permissions;
@@ -246,7 +246,7 @@ impl Node {
             }
             return Err(refusal);
         }
-        self.watermark_progress.admit_start_time(self.get_store_view(), id)?;
+        self.expiry_progress.admit_start_time(self.get_store_view(), id)?;
         // Refused before it starts, so that the refusal itself takes no space in the log.
         let is_one_phase = request.completion() == Completion::Commit;
         self.space.check_start(&self.log, WriteKind::from_operations(&request.operations), is_one_phase)?;
@@ -262,7 +262,7 @@ impl Node {
             owner: origin.permissions.cloned(),
             start_time,
             deadline,
-            presence: origin.presence.filter(|_| request.bind_to_stream).map(|stream| stream.bind_branch()),
+            liveness: origin.liveness.filter(|_| request.bind_to_stream).map(|stream| stream.bind_branch()),
             workspace: Mutex::default(),
         });
         shard.active.insert(id.clone(), branch.clone());
@@ -399,7 +399,7 @@ impl Node {
             owner: branch.owner.as_ref().map(|owner| get_logged_owner(&self.log, owner).clone()),
         });
         let (kind, prepared_bytes) =
-            (WriteKind::from_workspace(&workspace), self.admission.get_prepared_bytes());
+            (WriteKind::from_workspace(&workspace), self.flow_control.get_prepared_bytes());
         self.space.admit_record(
             &self.log,
             kind,
@@ -408,7 +408,7 @@ impl Node {
             prepared_bytes,
         )?;
         self.space.record_deletes(&workspace);
-        self.admission.add_prepared(
+        self.flow_control.add_prepared(
             &vote,
             workspace.memory.get_reserved_bytes(),
             self.options.limits.max_prepared_count,
@@ -469,7 +469,7 @@ impl Node {
         // The commit has released their reservations.
         workspace.escrow_holds.clear();
         shard.active.remove(&branch.id);
-        workspace.release(&branch.id, &self.locks, &self.admission);
+        workspace.release(&branch.id, &self.locks, &self.flow_control);
         Ok(sequence)
     }
 
@@ -478,7 +478,7 @@ impl Node {
         let decision = self.create_decision(&branch.id, outcome, None);
         let sequence = self.get_writer().log_decision(shard, decision, branch.get_subject());
         shard.active.remove(&branch.id);
-        branch.workspace.lock().release(&branch.id, &self.locks, &self.admission);
+        branch.workspace.lock().release(&branch.id, &self.locks, &self.flow_control);
         sequence
     }
 
@@ -528,7 +528,7 @@ impl Node {
     ) -> Result<(), RequestError> {
         let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
         let workspace = Mutex::<Workspace>::default();
-        let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
+        let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.flow_control)));
         let own_priority = std::mem::replace(priority, ReadPriority::Admitted);
         // No branch owns its locks, so no timeout or rollback releases them while it waits for another.
         let mut wait_parameters = WaitParameters::for_execute(request);
@@ -554,7 +554,7 @@ impl Node {
         let client_name = origin.client_name.map_or("", |name| name);
         let owner = BranchId::from_reader(self.read_count.fetch_add(1, Ordering::Relaxed), client_name);
         let workspace = Mutex::new(Workspace { memory: MemoryCharge::for_read(), ..Workspace::default() });
-        let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
+        let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.flow_control)));
         let mut executor = OperationExecutor::new(
             self,
             &owner,

@@ -17,7 +17,7 @@
 //! | Prepared | `Rollback` with `UNLESS_VOTED` | Prepared and fenced | [`vote_fence`] |
 //! | Heuristic | `Forget` | The same outcome, no longer listed | [`decisions`] |
 //! | Unknown, active or decided | `ReleaseOutcomes` | Released | [`decisions`] |
-//! | Unknown, decided or released | The watermark passes an ordered ID | Expired | [`watermark`] |
+//! | Unknown, decided or released | The expiry threshold passes an ordered ID | Expired | [`expiry_threshold`] |
 //!
 //! A repeated `Prepare` or decision gets its first answer while the state is unchanged. Any other request
 //! is refused by [`RequestError::from_state`]. [`update`] appends every decision.
@@ -28,6 +28,7 @@ mod decisions;
 pub mod epoch_gaps;
 mod execute;
 mod expected_vote;
+pub mod expiry_threshold;
 pub mod known_timelines;
 mod large_record;
 mod linearizable_calls;
@@ -44,7 +45,6 @@ pub mod stale_mark;
 pub mod transaction_lookup;
 pub mod update;
 pub mod vote_fence;
-pub mod watermark;
 pub mod xid_claims;
 
 use std::sync::Arc;

@@ -33,7 +33,7 @@ impl Node {
         let keys: SmallVec<[_; MAX_PREFETCHED_KEY_COUNT]> =
             operations.filter_map(|operation| find_key_use(operation, &self.options.limits)).collect();
         keys.iter().for_each(|(key, _)| self.locks.prefetch_key(key));
-        prefetch_for_write(&*self.admission.usage);
+        prefetch_for_write(&*self.flow_control.usage);
         let outcome = id.map(|id| (id.as_key(), KeyUse::GetEntry));
         self.state
             .index

@@ -5,7 +5,7 @@ use xalog_index::Key;
 use crate::{
     format::{branch_id::BranchId, keys::KeyRange},
     request_error::RequestError,
-    xa::watermark::parse_start_time_ms,
+    xa::expiry_threshold::parse_start_time_ms,
 };
 
 /// A bound that follows the longest ID is one byte longer than it.

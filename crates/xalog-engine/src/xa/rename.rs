@@ -139,7 +139,7 @@ impl Node {
             client: branch.client.clone(),
             client_name: branch.client_name.clone(),
             owner: branch.owner.clone(),
-            presence: None,
+            liveness: None,
             workspace: Mutex::new(workspace),
             ..*branch
         };

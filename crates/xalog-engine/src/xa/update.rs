@@ -8,7 +8,7 @@ use xalog_log::{Appended, LargePayload, Log, RecordBuffer, SyncMode};
 use xalog_platform::file_system::ReadMode;
 
 use crate::{
-    admission::Admission,
+    admission::FlowControl,
     format::{
         keys::ROW_SPACE,
         records::{
@@ -76,7 +76,7 @@ pub struct RecordWriter<'a> {
     pub state: &'a State,
     pub locks: &'a LockTable,
     pub contention: &'a ContentionPolicy,
-    pub admission: &'a Admission,
+    pub flow_control: &'a FlowControl,
     pub space: &'a DiskSpace,
     pub xid_claims: &'a XidClaims,
 }
@@ -178,6 +178,6 @@ impl RecordWriter<'_> {
             self.locks.release_key(key, &vote.id, if is_written { 0 } else { sequence });
         }
         self.locks.release_ranges(&vote.ranges, &vote.id, sequence);
-        self.admission.remove_prepared(vote);
+        self.flow_control.remove_prepared(vote);
     }
 }

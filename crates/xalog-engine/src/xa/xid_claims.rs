@@ -451,8 +451,8 @@ fn is_finished_series(store: StoreView, series: &[u8]) -> bool {
         if !filter.is_obsolete(key, entry) {
             return false;
         }
-        // The index keeps released outcomes until a merge, and a range can have millions. The watermark's range has
-        // no ID in its start, and does not cover the outcomes of later decisions.
+        // The index keeps released outcomes until a merge, and a range can have millions. The expiry threshold's range
+        // has no ID in its start, and does not cover the outcomes of later decisions.
         let range = get_transaction_key(key).and_then(|key| filter.released.find_range(key));
         let range_end = range.filter(|(start, _)| start.len() > PREFIX_LENGTH).map(|(_, end)| end.clone());
         start = range_end.into_iter().fold(to_successor(key), Key::max);

@@ -15,7 +15,7 @@ async fn send_named(node: &TestNode, client_name: &str, request: Request) -> Rep
     let (client, client_name) = (&"address".into(), Some(&Arc::from(client_name)));
     let reply = node
         .engine
-        .handle_from(request, RequestOrigin { client, client_name, presence: None, permissions: None })
+        .handle_from(request, RequestOrigin { client, client_name, liveness: None, permissions: None })
         .await;
     node.engine.wait_until_sendable(&reply).await.unwrap();
     reply

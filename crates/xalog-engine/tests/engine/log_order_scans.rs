@@ -19,7 +19,7 @@ fn build_value(index: usize) -> String {
     format!("<{index:0>198}>")
 }
 
-/// The marks of 1,000 rows fit in memory.
+/// The offsets of 1,000 rows fit in memory.
 async fn load_scattered_rows(rows_per_branch: usize) -> TestNode {
     let options = EngineOptions { segment_size: 256 << 10, cache_size: 32 << 10, ..get_small_options() };
     let (node, mut indexes) = (TestNode::create(options), Vec::from_iter(0..ROW_COUNT));

@@ -90,22 +90,22 @@ pub fn create_fleet(options: EngineOptions) -> [TestNode; 2] {
     [1, 2].map(|seed| TestNode::create_with_seed(options.clone(), seed))
 }
 
-fn to_marked_xid(name: &str) -> Option<Xid> {
+fn to_one_sync_xid(name: &str) -> Option<Xid> {
     to_xid(name).map(|xid| Xid { format_id: COORDINATOR_FORMAT_ID, ..xid })
 }
 
 /// The transaction's participants are all of `nodes`. Its branch writes the key `name`.
-async fn prepare_marked_branch(nodes: &[TestNode], node_index: usize, name: &str) {
+async fn prepare_one_sync_branch(nodes: &[TestNode], node_index: usize, name: &str) {
     let voters = nodes.iter().map(|node| Voter {
         store: StoreKey::from_store_id(&node.engine.get_store_id().0),
         incarnation: node.engine.get_status().incarnation,
         synced_position: node.engine.get_durable_sequence(),
     });
     let request = ExecuteRequest {
-        xid: to_marked_xid(name),
+        xid: to_one_sync_xid(name),
         operations: vec![put(name, "")],
         completion: Prepare.into(),
-        coordinator_context: encode_marked_context(voters),
+        coordinator_context: encode_participant_list(voters),
         ..Default::default()
     };
     nodes[node_index].execute(request).await.unwrap();
@@ -139,18 +139,18 @@ async fn a_sibling_commit_in_the_cut_shows_a_branch_with_its_increments_unless_i
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_marked_branch_follows_its_decision_only_if_every_vote_is_in_the_cut() {
+async fn a_one_sync_branch_follows_its_decision_only_if_every_vote_is_in_the_cut() {
     let nodes = create_fleet(get_small_options());
     for (node_index, name) in
         [(0, "committed"), (1, "committed"), (0, "withdrawn"), (1, "withdrawn"), (0, "late")]
     {
-        prepare_marked_branch(&nodes, node_index, name).await;
+        prepare_one_sync_branch(&nodes, node_index, name).await;
     }
     let (node, snapshot_id) = (&nodes[0], create_fleet_snapshot(&nodes).await[0]);
     assert_eq!(get_visibility(node, snapshot_id, "withdrawn").await, "refused");
     assert_eq!(get_visibility(node, create_snapshot(node).await, "late").await, "refused");
 
-    prepare_marked_branch(&nodes, 1, "late").await;
+    prepare_one_sync_branch(&nodes, 1, "late").await;
     let read =
         ReadRequest { operations: vec![get_in_snapshot(snapshot_id, "committed")], lock_timeout_ms: None };
     let (result, ()) = tokio::join!(call_node(node, Request::Read(read)), async {
@@ -158,14 +158,14 @@ async fn a_marked_branch_follows_its_decision_only_if_every_vote_is_in_the_cut()
         for name in ["committed", "late"] {
             call_node(
                 node,
-                Request::Commit(CommitRequest { xid: to_marked_xid(name), ..Default::default() }),
+                Request::Commit(CommitRequest { xid: to_one_sync_xid(name), ..Default::default() }),
             )
             .await
             .unwrap();
         }
     });
     result.unwrap();
-    node.send_rollback(RollbackRequest { xid: to_marked_xid("withdrawn"), ..Default::default() })
+    node.send_rollback(RollbackRequest { xid: to_one_sync_xid("withdrawn"), ..Default::default() })
         .await
         .unwrap();
     for (key, expected) in [("committed", "shown"), ("withdrawn", "hidden"), ("late", "hidden")] {

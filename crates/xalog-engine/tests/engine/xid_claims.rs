@@ -36,7 +36,7 @@ async fn fetch_response(node: &TestNode, rules: &[u8], name: &str, request: Requ
     let origin = RequestOrigin {
         client: &name.into(),
         client_name: Some(&format!("client-{name}").into()),
-        presence: None,
+        liveness: None,
         permissions: Some(&permissions),
     };
     let reply = node.engine.handle_from(request, origin).await;
@@ -81,7 +81,7 @@ async fn application_evicts_only_its_own_claims_of_finished_series_and_the_rest_
     }
 }
 
-/// Returns a store under access rules in which the ranges of one application exceed the watermark's limit.
+/// Returns a store under access rules in which the ranges of one application exceed the expiry threshold's limit.
 async fn fill_released_ranges(range_count: u128) -> TestNode {
     let mut options = EngineOptions { has_access_rules: true, ..get_small_options() };
     options.limits.max_released_range_count = 1000;

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use xalog_client::ClientError;
 use xalog_coordinator::{
     Decision, FORMAT_ID, StoreKey,
-    one_sync::{MarkedTransaction, OrderedId, encode_marked_context, excludes_vote},
+    one_sync::{MarkedTransaction, OrderedId, encode_participant_list, excludes_vote},
     resolver::list_marked_transactions,
 };
 use xalog_proto::{
@@ -207,7 +207,7 @@ impl Owner {
     ) -> Result<Vec<Request>, ClientError> {
         let (cluster, MarkedTransaction { xid, voters, .. }) = (&self.link.cluster, transaction);
         let context =
-            if manager_xid.is_some() { Vec::new() } else { encode_marked_context(voters.iter().copied()) };
+            if manager_xid.is_some() { Vec::new() } else { encode_participant_list(voters.iter().copied()) };
         let new_xid = manager_xid.clone().map(Box::new);
         let completion = [Completion::Prepare, Completion::Unspecified][cluster.choose_index(2)];
         let build_execute = |store| {

@@ -10,7 +10,7 @@ use xalog_log::{HistoryError, HistoryPosition, HistoryRetention, SegmentId, is_h
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 use xalog_proto::{
     COORDINATOR_FORMAT_ID, CommitRequest, CommittedBranch, Completion, ExecuteRequest, Operation, Request,
-    Response, RollbackRequest, StoreKey, Voter, Xid, encode_marked_context,
+    Response, RollbackRequest, StoreKey, Voter, Xid, encode_participant_list,
 };
 use xalog_simulation::{
     DATA_DIRECTORY, Topology,
@@ -108,7 +108,7 @@ impl Store {
         };
         let xid = build_xid(name).map(|xid| Xid { format_id: COORDINATOR_FORMAT_ID, ..xid });
         let (coordinator_context, completion) =
-            (encode_marked_context([voter].into_iter()), Completion::Prepare.into());
+            (encode_participant_list([voter].into_iter()), Completion::Prepare.into());
         self.run_request(Request::Execute(ExecuteRequest {
             xid: xid.clone(),
             operations,

@@ -3,7 +3,7 @@
 use clap::Args;
 use serde_json::json;
 use xalog_client::Client;
-use xalog_coordinator::{MARKED_FORMAT_IDS, one_sync::MarkedTransaction};
+use xalog_coordinator::{ONE_SYNC_FORMAT_IDS, one_sync::MarkedTransaction};
 use xalog_proto::{
     BranchState, CommitRequest, ForgetRequest, GetBranchRequest, ListBranchesRequest, RollbackCondition,
     RollbackRequest, Xid,
@@ -86,7 +86,7 @@ async fn protect_marked_vote(
     arguments: &DecisionArguments,
 ) -> anyhow::Result<Option<BranchState>> {
     let xid = &arguments.xid;
-    if arguments.accept_split_risk || !MARKED_FORMAT_IDS.contains(&xid.format_id) {
+    if arguments.accept_split_risk || !ONE_SYNC_FORMAT_IDS.contains(&xid.format_id) {
         return Ok(None);
     }
     let request = GetBranchRequest { xid: Some(xid.clone()) };

@@ -18,7 +18,7 @@ use tokio::{
 use xalog_client::{Branch, Client, ClientOptions, operation};
 use xalog_coordinator::{
     FORMAT_ID, StoreKey,
-    one_sync::{Voter, encode_marked_context},
+    one_sync::{Voter, encode_participant_list},
 };
 use xalog_harness::process::spawn_dependent_child;
 
@@ -43,7 +43,7 @@ async fn decide_marked_vote(command: &str) {
     let xid = format!("{FORMAT_ID}:booking:");
     let mut branch = Branch::new(&client, xid.parse().unwrap());
     branch
-        .execute_and_prepare(vec![operation::put("k", "v")], encode_marked_context([voter].into_iter()))
+        .execute_and_prepare(vec![operation::put("k", "v")], encode_participant_list([voter].into_iter()))
         .await
         .unwrap();
 
@@ -93,7 +93,7 @@ async fn commit_does_not_decide_a_vote_that_arrives_after_its_check() {
     let vote_before_commit = async {
         vote_signal.notified().await;
         let voter = Voter { store: StoreKey::from_store_id(&[1; 16]), incarnation: 1, synced_position: 1 };
-        branch.execute_and_prepare(Vec::new(), encode_marked_context([voter].into_iter())).await.unwrap();
+        branch.execute_and_prepare(Vec::new(), encode_participant_list([voter].into_iter())).await.unwrap();
         voted_sender.send_replace(true);
         std::future::pending().await
     };
@@ -157,7 +157,7 @@ async fn watcher_resolves_while_its_output_is_not_read_and_prints_its_lines_late
     let xids = ["first", "second"].map(|name| format!("{FORMAT_ID}:{name}:"));
     for xid in &xids {
         let mut branch = Branch::new(&client, xid.parse().unwrap());
-        let context = encode_marked_context([voter].into_iter());
+        let context = encode_participant_list([voter].into_iter());
         branch.execute_and_prepare(vec![operation::put("k", "v")], context).await.unwrap();
         let wait_for_decision = async {
             while !client.recover_all().await.unwrap().branches.is_empty() {

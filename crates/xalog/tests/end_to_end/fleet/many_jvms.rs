@@ -4,7 +4,7 @@ use futures::{StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, sleep_until};
 use xalog_coordinator::{
     StoreKey,
-    one_sync::{OrderedId, Voter, encode_marked_context},
+    one_sync::{OrderedId, Voter, encode_participant_list},
     resolver::watch_nodes,
 };
 use xalog_harness::process::ProcessUsage;
@@ -99,8 +99,10 @@ async fn full_scale_polls_of_500_resolvers_decide_no_branch_whose_sibling_is_unc
     let measure_node = async {
         for branch_count in [0, 5000] {
             for index in 0..branch_count {
-                let (operations, context) =
-                    (vec![operation::put(index.to_string(), "")], encode_marked_context(voters.into_iter()));
+                let (operations, context) = (
+                    vec![operation::put(index.to_string(), "")],
+                    encode_participant_list(voters.into_iter()),
+                );
                 let mut branch = Branch::new(&client, create_ordered_id(index as u128).encode_xid());
                 branch.execute_and_prepare(operations, context).await.unwrap();
             }

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 use xalog_coordinator::{
     Coordinator, StoreKey,
-    one_sync::{OrderedId, Voter, encode_marked_context},
+    one_sync::{OrderedId, Voter, encode_participant_list},
 };
 use xalog_harness::process::spawn_dependent_child;
 use xalog_proto::{ErrorCode, GetBranchRequest};
@@ -38,7 +38,7 @@ impl Fleet {
             let xid = create_ordered_id(xids.len() as u128).encode_xid();
             let mut branches = clients.each_ref().map(|client| Branch::new(client, xid.clone()));
             let votes = branches[..vote_count].iter_mut().map(|branch| {
-                let context = encode_marked_context(voters.iter().copied());
+                let context = encode_participant_list(voters.iter().copied());
                 branch.execute_and_prepare(vec![operation::put(key, "value")], context)
             });
             futures::future::try_join_all(votes).await.unwrap();

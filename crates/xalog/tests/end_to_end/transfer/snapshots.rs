@@ -2,7 +2,7 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 use xalog_client::{Branch, Client};
-use xalog_proto::{COORDINATOR_FORMAT_ID, StoreKey, Voter, Xid, encode_marked_context};
+use xalog_proto::{COORDINATOR_FORMAT_ID, StoreKey, Voter, Xid, encode_participant_list};
 
 use super::*;
 
@@ -13,7 +13,7 @@ async fn prepare_blocker(client: &Client, key: &str) -> Branch {
     let voter = Voter { store, incarnation: point.incarnation, synced_position: point.synced_position };
     let mut branch = Branch::new(client, Xid { format_id: COORDINATOR_FORMAT_ID, ..create_xid("blocker") });
     branch
-        .execute_and_prepare(vec![operation::put(key, "new")], encode_marked_context([voter].into_iter()))
+        .execute_and_prepare(vec![operation::put(key, "new")], encode_participant_list([voter].into_iter()))
         .await
         .unwrap();
     branch

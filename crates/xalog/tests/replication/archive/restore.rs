@@ -287,12 +287,12 @@ async fn prepare_one_sync_transactions(nodes: &[TestNode; 2], names: &[&str]) ->
     for (number, &name) in (1_u8..).zip(names) {
         let global_transaction_id = [vec![7; 31], vec![number]].concat();
         let xid = Xid {
-            format_id: xalog_coordinator::MARKED_FORMAT_IDS[0],
+            format_id: xalog_coordinator::ONE_SYNC_FORMAT_IDS[0],
             global_transaction_id,
             ..Xid::default()
         };
         for client in &clients {
-            let context = xalog_proto::encode_marked_context(voters.iter().copied());
+            let context = xalog_proto::encode_participant_list(voters.iter().copied());
             Branch::new(client, xid.clone()).execute_and_prepare(vec![put(name, "")], context).await.unwrap();
         }
         branches.push(xid);

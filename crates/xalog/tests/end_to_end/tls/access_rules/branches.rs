@@ -13,7 +13,7 @@ use std::{
 use xalog_client::operation;
 use xalog_coordinator::{
     Branch, Coordinator, CoordinatorOptions, StoreKey, TransactionError,
-    one_sync::{OrderedId, Voter, encode_marked_context},
+    one_sync::{OrderedId, Voter, encode_participant_list},
 };
 use xalog_harness::process::spawn_dependent_child;
 use xalog_proto::{Request, *};
@@ -39,7 +39,7 @@ pub(super) async fn commit_xid(client: &Client, xid: &Xid) -> Result<CommitRespo
     client.commit(CommitRequest { xid: Some(xid.clone()), ..Default::default() }).await
 }
 
-pub(super) async fn create_marked_context(clients: &[Client]) -> Vec<u8> {
+pub(super) async fn create_participant_list(clients: &[Client]) -> Vec<u8> {
     let mut voters = Vec::new();
     for client in clients {
         client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
@@ -50,7 +50,7 @@ pub(super) async fn create_marked_context(clients: &[Client]) -> Vec<u8> {
             synced_position,
         });
     }
-    encode_marked_context(voters.into_iter())
+    encode_participant_list(voters.into_iter())
 }
 
 impl Deployment {
@@ -317,7 +317,7 @@ async fn watcher_finishes_only_the_bookings_that_its_certificate_may_decide() {
     let endpoints = nodes.each_ref().map(|node| node.process.get_endpoint());
     let clients =
         endpoints.each_ref().map(|endpoint| deployment.connect_clients(endpoint, ["billing"])[0].clone());
-    let (context, create_id) = (create_marked_context(&clients).await, create_series(1));
+    let (context, create_id) = (create_participant_list(&clients).await, create_series(1));
     let start_watcher = |name| deployment.start_watcher(name, &endpoints);
     let (mut foreign_watcher, _files) = start_watcher("inventory");
     for (index, name) in [(0, "billing-2"), (2, "resolver")] {

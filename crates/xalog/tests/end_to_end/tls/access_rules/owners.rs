@@ -84,7 +84,7 @@ fn create_coordinator_xid(sequence: u64) -> Xid {
     Xid { format_id: FORMAT_ID, global_transaction_id: parts.concat(), ..Default::default() }
 }
 
-async fn create_unmarked_context(clients: &[Client]) -> Vec<u8> {
+async fn create_unparticipant_list(clients: &[Client]) -> Vec<u8> {
     let mut context = vec![1];
     for client in clients {
         context
@@ -104,7 +104,7 @@ async fn another_applications_vote_on_a_store_without_a_claim_decides_no_booking
         let fleet = Fleet::<2>::start_nodes();
         let (billing, [_, inventory]) =
             (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
-        let (context, xid) = (create_marked_context(&billing).await, create_series(1)(0));
+        let (context, xid) = (create_participant_list(&billing).await, create_series(1)(0));
         prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
         // `Recover` on the first store shows the XID and the context to every application.
         prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
@@ -133,7 +133,7 @@ async fn resolver_applies_another_applications_list_of_participants_only_to_its_
         let fleet = Fleet::<3>::start_nodes();
         let (billing, inventory) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
         let (context, xid) =
-            (create_marked_context(&inventory[..voter_count]).await, create_coordinator_xid(0));
+            (create_participant_list(&inventory[..voter_count]).await, create_coordinator_xid(0));
         prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &[]).await;
         prepare_xid(&inventory[1], &xid, operation::put("inventory/1", ""), &context).await;
 
@@ -159,7 +159,7 @@ async fn resolver_applies_another_applications_list_of_participants_only_to_its_
 async fn coordinators_recovery_counts_no_commit_of_another_application() {
     let fleet = Fleet::<2>::start_nodes();
     let (billing, [_, inventory]) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
-    let (context, xid) = (create_unmarked_context(&billing).await, create_coordinator_xid(0));
+    let (context, xid) = (create_unparticipant_list(&billing).await, create_coordinator_xid(0));
     prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
     prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
     commit_xid(&inventory, &xid).await.unwrap();
@@ -174,7 +174,7 @@ async fn resolver_finishes_a_booking_of_two_subjects_after_the_revocation_of_one
     let fleet = Fleet::<2>::start_nodes();
     let ([first, _], [_, second]) = (fleet.connect_clients("billing"), fleet.connect_clients("billing-2"));
     let (clients, create_id) = ([first, second], create_series(1));
-    let context = create_marked_context(&clients).await;
+    let context = create_participant_list(&clients).await;
     for sequence in 0..2 {
         for client in &clients {
             prepare_xid(
@@ -763,7 +763,7 @@ async fn check_plan_before_decision(
 
     let (context, xid) = match state {
         BranchState::Active | BranchState::RolledBack => (Vec::new(), create_xid("manager")),
-        _ => (create_marked_context(&billing).await, create_id(0)),
+        _ => (create_participant_list(&billing).await, create_id(0)),
     };
     // In a real transaction the commit follows the vote.
     if state == BranchState::Active {

@@ -8,7 +8,7 @@ async fn resolver_rolls_back_no_unused_xid_of_another_applications_series() {
     let (billing, inventory, create_id) =
         (fleet.connect_clients("billing"), fleet.connect_clients("inventory"), create_series(1));
     prepare_xid(&billing[1], &create_id(0), operation::put("billing/0", ""), &[]).await;
-    let context = create_marked_context(&inventory).await;
+    let context = create_participant_list(&inventory).await;
     prepare_xid(&inventory[0], &create_id(1), operation::put("inventory/1", ""), &context).await;
 
     let (mut watcher, _files) = fleet.deployment.start_watcher("resolver", &fleet.endpoints);
@@ -22,7 +22,7 @@ async fn votes_of_a_former_claimant_are_resolved_after_its_labels_have_become_un
     let mut fleet = Fleet::<2>::start_nodes();
     let billing = fleet.connect_clients("billing");
     let (context, [committed_xid, incomplete_xid]) =
-        (create_marked_context(&billing).await, [0, 1].map(create_coordinator_xid));
+        (create_participant_list(&billing).await, [0, 1].map(create_coordinator_xid));
     for client in &billing {
         prepare_xid(client, &committed_xid, operation::put("billing/0", ""), &context).await;
     }
@@ -76,7 +76,7 @@ async fn operator_resumes_an_applications_import_and_another_application_cannot(
 async fn resolve_moved_subjects_vote(has_committed_sibling: bool) -> BranchState {
     let fleet = Fleet::<2>::start_nodes();
     let ([_, claimant], voters) = (fleet.connect_clients("billing"), fleet.connect_clients("billing-2"));
-    let (context, xid) = (create_marked_context(&voters).await, create_coordinator_xid(1));
+    let (context, xid) = (create_participant_list(&voters).await, create_coordinator_xid(1));
     prepare_xid(&claimant, &create_coordinator_xid(0), operation::put("billing/0", ""), &[]).await;
     prepare_xid(&voters[0], &xid, operation::put("billing/1", ""), &context).await;
     if has_committed_sibling {

@@ -33,7 +33,7 @@ async fn equal_names_and_prefixes_let_no_resolver_roll_back_another_applications
         let ([inventory, _], [_, billing]) =
             (fleet.connect_clients("inventory"), fleet.connect_clients("billing"));
         let (context, create_id) =
-            (create_marked_context(&fleet.connect_clients("operator")).await, create_series(1));
+            (create_participant_list(&fleet.connect_clients("operator")).await, create_series(1));
         prepare_xid(&billing, &create_id(0), operation::put("billing/0", ""), &[]).await;
         prepare_xid(&inventory, &create_id(1), operation::put("inventory/1", ""), &context).await;
 
@@ -54,7 +54,7 @@ async fn commit_counts_under_another_name_and_not_under_an_equal_name_without_a_
     {
         let fleet = start_fleet(rules);
         let ([first, _], [_, second]) = (fleet.connect_clients("first"), fleet.connect_clients("second"));
-        let context = create_marked_context(&fleet.connect_clients("operator")).await;
+        let context = create_participant_list(&fleet.connect_clients("operator")).await;
         let xids = [(create_xid("manager"), &[][..]), (create_series(1)(0), &context)];
         for (index, (xid, context)) in xids.iter().enumerate() {
             for client in [&first, &second] {
@@ -84,7 +84,7 @@ async fn former_application_of_a_claimant_lets_no_resolver_roll_back_its_unused_
     let ([inventory, _], [_, billing]) =
         (fleet.connect_clients("inventory"), fleet.connect_clients("billing"));
     let (context, create_id) =
-        (create_marked_context(&fleet.connect_clients("operator")).await, create_series(1));
+        (create_participant_list(&fleet.connect_clients("operator")).await, create_series(1));
     let shared_rules =
         "{ name = 'shared', subjects = [{ CN = 'billing' }, { CN = 'inventory' }], write = [''] }";
     let separate_rules = "{ name = 'shared', subjects = [{ CN = 'inventory' }], write = [''] }, \

@@ -25,14 +25,14 @@ async fn prepare_votes(is_committed: bool, foreign_indexes: &[usize]) -> (Fleet<
     coordinator.close().await;
 
     let (billing, inventory) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
-    let context = create_marked_context(&billing[..2]).await;
+    let context = create_participant_list(&billing[..2]).await;
     prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
     if is_committed {
         prepare_xid(&billing[1], &xid, operation::put("billing/1", ""), &context).await;
         commit_xid(&billing[1], &xid).await.unwrap();
     }
     let voters = Vec::from_iter(foreign_indexes.iter().map(|&index| inventory[index].clone()));
-    let foreign_context = create_marked_context(&voters).await;
+    let foreign_context = create_participant_list(&voters).await;
     prepare_xid(&inventory[2], &xid, operation::put("inventory/1", ""), &foreign_context).await;
     (fleet, xid, foreign_context)
 }
@@ -93,7 +93,7 @@ async fn rollback_of_a_foreign_heuristic_branch_does_not_reach_the_own_vote() {
 async fn operators_commit_of_a_foreign_branch_decides_no_unmarked_booking() {
     let fleet = Fleet::<2>::start_nodes();
     let (billing, [_, inventory]) = (fleet.connect_clients("billing"), fleet.connect_clients("inventory"));
-    let (context, xid) = (create_unmarked_context(&billing).await, create_coordinator_xid(0));
+    let (context, xid) = (create_unparticipant_list(&billing).await, create_coordinator_xid(0));
     prepare_xid(&billing[0], &xid, operation::put("billing/1", ""), &context).await;
     prepare_xid(&inventory, &xid, operation::put("inventory/1", ""), &context).await;
     let request =

@@ -57,7 +57,7 @@ async fn outcomes_and_ranges_of_a_dead_owner_expire_and_its_votes_stay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_decision_stays_for_the_retention_although_its_xid_is_below_the_watermark() {
+async fn late_decision_stays_for_the_retention_although_its_xid_is_below_the_expiry_threshold() {
     let node = create_node();
     let xid = node.create_owner(0).create_xid(0);
     node.write_own_key(xid.clone(), Completion::Prepare).await.unwrap();
@@ -90,7 +90,7 @@ async fn wrong_clock_of_a_client_is_refused_and_does_not_affect_the_others() {
 
 /// An open bug: see `journal/bugs/wrong-clocks-refuse-work.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the watermark is ahead of the corrected clocks")]
+#[should_panic(expected = "the expiry threshold is ahead of the corrected clocks")]
 async fn ordered_ids_start_again_once_the_fast_clocks_of_a_node_and_a_client_are_corrected() {
     let node = create_node();
     node.scheduler.adjust_unix_time(YEAR_MS);
@@ -98,7 +98,7 @@ async fn ordered_ids_start_again_once_the_fast_clocks_of_a_node_and_a_client_are
     run_for_hours(2 * RETENTION_HOURS).await;
     node.scheduler.adjust_unix_time(-YEAR_MS);
     let result = node.write_own_key(node.create_owner(0).create_xid(0), Completion::Commit).await;
-    result.expect("the watermark is ahead of the corrected clocks");
+    result.expect("the expiry threshold is ahead of the corrected clocks");
 }
 
 /// To the node, a long outage is the same step.
@@ -123,7 +123,7 @@ async fn forward_step_of_the_clock_expires_nothing_recent_and_leaves_no_refusal_
 }
 
 #[tokio::test(start_paused = true)]
-async fn malformed_ordered_ids_cannot_start_or_move_the_watermark() {
+async fn malformed_ordered_ids_cannot_start_or_move_the_expiry_threshold() {
     let node = create_node();
     let [earlier_xid, later_xid] = [0, 1].map(|offset_ms| node.create_owner(offset_ms).create_xid(0));
     let mut bare_time: Option<Xid> = earlier_xid.clone();
@@ -135,7 +135,7 @@ async fn malformed_ordered_ids_cannot_start_or_move_the_watermark() {
     assert_eq!(
         node.engine.get_status().released_range_count,
         0,
-        "a store without ordered IDs has a watermark"
+        "a store without ordered IDs has an expiry threshold"
     );
 }
 
@@ -197,7 +197,7 @@ async fn full_scale_three_hundred_thousand_owners_use_bounded_space() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn release_below_the_watermark_refuses_a_vote_and_rolls_back_an_active_branch() {
+async fn release_below_the_expiry_threshold_refuses_a_vote_and_rolls_back_an_active_branch() {
     let retention = Duration::from_secs(10);
     let node = TestNode::create(EngineOptions { ordered_id_retention: retention, ..get_small_options() });
     let owner = node.create_owner(0);

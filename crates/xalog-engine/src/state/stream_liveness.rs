@@ -9,21 +9,21 @@ use tokio::sync::Notify;
 
 #[derive(Default)]
 struct State {
-    is_absent: AtomicBool,
+    is_unresponsive: AtomicBool,
     branch_count: AtomicUsize,
     first_branch: Notify,
 }
 
-/// Whether a stream's client is absent. While it is, its bound branches count as timed out. Clones share it.
+/// Whether a stream's client is unresponsive. While it is, its bound branches count as timed out. Clones share it.
 #[derive(Clone, Default)]
-pub struct StreamPresence(Arc<State>);
+pub struct StreamLiveness(Arc<State>);
 
 /// Lasts as long as an active branch.
 pub struct StreamBinding(Arc<State>);
 
-impl StreamPresence {
-    pub fn set_absent(&self, is_absent: bool) {
-        self.0.is_absent.store(is_absent, Relaxed);
+impl StreamLiveness {
+    pub fn set_unresponsive(&self, is_unresponsive: bool) {
+        self.0.is_unresponsive.store(is_unresponsive, Relaxed);
     }
 
     pub(crate) fn bind_branch(&self) -> StreamBinding {
@@ -44,8 +44,8 @@ impl StreamPresence {
 }
 
 impl StreamBinding {
-    pub fn is_absent(&self) -> bool {
-        self.0.is_absent.load(Relaxed)
+    pub fn is_unresponsive(&self) -> bool {
+        self.0.is_unresponsive.load(Relaxed)
     }
 }
 

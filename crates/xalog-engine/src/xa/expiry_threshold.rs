@@ -1,6 +1,6 @@
-//! Advances the watermark of ordered IDs, which bounds what their dead owners leave behind.
+//! Advances the expiry threshold of ordered IDs, which bounds what their dead owners leave behind.
 //!
-//! An XID below it gets `OUTCOME_EXPIRED`, which is evidence for no decision. So any watermark is safe, and the
+//! An XID below it gets `OUTCOME_EXPIRED`, which is evidence for no decision. So any expiry threshold is safe, and the
 //! rules here only keep a wrong clock from costing availability. See `journal/ordered-ids.md`.
 
 use std::{sync::OnceLock, time::Duration};
@@ -25,7 +25,7 @@ const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(24 * 3600);
 /// Each step is a log record.
 const MAX_STEP_INTERVAL: Duration = Duration::from_secs(600);
 const STEPS_PER_RETENTION: u32 = 16;
-/// A step exceeds the uptime since the last one by at most this fraction. The watermark thus catches up after an
+/// A step exceeds the uptime since the last one by at most this fraction. The expiry threshold thus catches up after an
 /// outage, but neither an outage nor a step of the clock expires anything at once.
 const CATCH_UP_DIVISOR: u64 = 8;
 /// Ordered IDs keep this fraction of `max_released_range_count`. Each checkpoint copies and writes every range.
@@ -34,11 +34,11 @@ const RANGE_LIMIT_DIVISOR: usize = 10;
 const DISCARDED_RANGE_DIVISOR: usize = 8;
 /// Resolvers get this long whatever the number of ranges.
 const MIN_EXPIRY_AGE_MS: u64 = 60_000;
-/// The same under access rules. The watermark is shared, and one application can add ranges at any rate.
+/// The same under access rules. The expiry threshold is shared, and one application can add ranges at any rate.
 const MIN_SHARED_EXPIRY_AGE_MS: u64 = 2 * 24 * 3_600_000;
 
 #[derive(Default)]
-pub struct WatermarkProgress {
+pub struct ExpiryProgress {
     /// The start time in the first ordered ID that this node has admitted, and when it did.
     first_start: OnceLock<(u64, Instant)>,
     last_step_uptime_ms: Mutex<Option<u64>>,
@@ -68,14 +68,14 @@ fn get_clock_tolerance_ms(store: StoreView) -> u64 {
     convert_to_milliseconds(MAX_CLOCK_DIFFERENCE.min(store.options.ordered_id_retention / 2))
 }
 
-/// The number of ranges above which one with `start_time_ms` is refused. The watermark does not reach those of a
+/// The number of ranges above which one with `start_time_ms` is refused. The expiry threshold does not reach those of a
 /// client whose clock is far ahead, so they must leave room for the other clients.
 pub(super) fn get_range_count_limit(store: StoreView, start_time_ms: Option<u64>) -> usize {
     let is_ahead = start_time_ms > Some(get_clock_ms(store) + get_clock_tolerance_ms(store));
     store.options.limits.max_released_range_count / if is_ahead { 2 } else { 1 }
 }
 
-/// Returns a watermark that discards the oldest ranges, if there are too many.
+/// Returns an expiry threshold that discards the oldest ranges, if there are too many.
 fn plan_step_by_count(store: StoreView) -> Option<u64> {
     let limit = store.options.limits.max_released_range_count / RANGE_LIMIT_DIVISOR;
     let released = Some(store.state.read_released()).filter(|released| released.get_range_count() > limit)?;
@@ -88,7 +88,7 @@ fn plan_step_by_count(store: StoreView) -> Option<u64> {
     starts.nth(discarded_count).map(|_| decode_bound_time_ms(newest_discarded_start) + 1)
 }
 
-impl WatermarkProgress {
+impl ExpiryProgress {
     /// Refuses a branch whose outcome would expire too early for its siblings, or too late to be bounded.
     pub(super) fn admit_start_time(&self, store: StoreView, id: &BranchId) -> Result<(), RequestError> {
         let Some(start_time_ms) = parse_start_time_ms(id)? else { return Ok(()) };
@@ -108,8 +108,8 @@ impl WatermarkProgress {
         Ok(())
     }
 
-    /// Returns the watermark that `ordered_id_retention` requires, if a step is due.
-    fn plan_step_by_age(&self, store: StoreView, watermark_ms: Option<u64>, uptime_ms: u64) -> Option<u64> {
+    /// Returns the expiry threshold that `ordered_id_retention` requires, if a step is due.
+    fn plan_step_by_age(&self, store: StoreView, threshold_ms: Option<u64>, uptime_ms: u64) -> Option<u64> {
         let retention = store.options.ordered_id_retention;
         let mut last_step_uptime_ms = self.last_step_uptime_ms.lock();
         let elapsed_ms = uptime_ms.saturating_sub(*last_step_uptime_ms.get_or_insert(uptime_ms));
@@ -118,10 +118,10 @@ impl WatermarkProgress {
         }
         *last_step_uptime_ms = Some(uptime_ms);
         let retention_ms = convert_to_milliseconds(retention);
-        let limit_ms = match watermark_ms {
-            Some(watermark_ms) => watermark_ms.saturating_add(elapsed_ms + elapsed_ms / CATCH_UP_DIVISOR),
+        let limit_ms = match threshold_ms {
+            Some(threshold_ms) => threshold_ms.saturating_add(elapsed_ms + elapsed_ms / CATCH_UP_DIVISOR),
             None if uptime_ms < retention_ms => return None,
-            // A client's clock confirms the first watermark, and a store without ordered IDs never logs one.
+            // A client's clock confirms the first expiry threshold, and a store without ordered IDs never logs one.
             None => {
                 let (start_time_ms, admission_time) = self.first_start.get()?;
                 (start_time_ms + convert_to_milliseconds(admission_time.elapsed()))
@@ -132,10 +132,10 @@ impl WatermarkProgress {
     }
 
     /// `uptime_ms` is the time for which the store could answer, over all its starts.
-    pub fn advance_watermark(&self, store: StoreView, uptime_ms: u64) {
-        let watermark_ms = store.state.read_released().get_watermark_ms();
-        let target_ms = self.plan_step_by_age(store, watermark_ms, uptime_ms).max(plan_step_by_count(store));
-        if let Some(target_ms) = target_ms.filter(|_| target_ms > watermark_ms)
+    pub fn advance_expiry_threshold(&self, store: StoreView, uptime_ms: u64) {
+        let threshold_ms = store.state.read_released().get_expiry_threshold_ms();
+        let target_ms = self.plan_step_by_age(store, threshold_ms, uptime_ms).max(plan_step_by_count(store));
+        if let Some(target_ms) = target_ms.filter(|_| target_ms > threshold_ms)
             && store.space.check_last_segment(store.log).is_ok()
         {
             let range = to_ordered_range(target_ms);

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use crate::OutcomeExpiry;
 
-pub const MARKED_CONTEXT_VERSION: u8 = 2;
+pub const PARTICIPANT_LIST_VERSION: u8 = 2;
 /// A store key and two variable-length integers.
 const MAX_VOTER_LENGTH: usize = size_of::<StoreKey>() + 2 * 10;
 pub const MAX_VOTER_COUNT: usize = (4096 - 1) / MAX_VOTER_LENGTH;
@@ -61,16 +61,16 @@ pub struct Voter {
     pub synced_position: u64,
 }
 
-pub fn encode_marked_context(voters: impl ExactSizeIterator<Item = Voter>) -> Vec<u8> {
+pub fn encode_participant_list(voters: impl ExactSizeIterator<Item = Voter>) -> Vec<u8> {
     let mut context = Vec::with_capacity(1 + voters.len() * MAX_VOTER_LENGTH);
-    context.push(MARKED_CONTEXT_VERSION);
+    context.push(PARTICIPANT_LIST_VERSION);
     voters.fold(context, |context, voter| {
         postcard::to_extend(&voter, context).expect("encoding into memory cannot fail")
     })
 }
 
-pub fn decode_marked_context(context: &[u8]) -> Option<Vec<Voter>> {
-    let (mut voters, mut bytes) = (Vec::new(), context.strip_prefix(&[MARKED_CONTEXT_VERSION])?);
+pub fn decode_participant_list(context: &[u8]) -> Option<Vec<Voter>> {
+    let (mut voters, mut bytes) = (Vec::new(), context.strip_prefix(&[PARTICIPANT_LIST_VERSION])?);
     while voters.is_empty() || !bytes.is_empty() {
         let (voter, remaining_bytes) = postcard::take_from_bytes(bytes).ok()?;
         voters.push(voter);
@@ -80,7 +80,7 @@ pub fn decode_marked_context(context: &[u8]) -> Option<Vec<Voter>> {
 }
 
 /// Empty unless the vote is of a marked transaction. The context of another manager's `format_id` is opaque.
-pub fn list_marked_voters(format_id: i32, context: &[u8]) -> Vec<Voter> {
+pub fn list_one_sync_voters(format_id: i32, context: &[u8]) -> Vec<Voter> {
     let has_own_format = OutcomeExpiry::from_format_id(format_id) != OutcomeExpiry::AfterRetention;
-    decode_marked_context(context).filter(|_| has_own_format).unwrap_or_default()
+    decode_participant_list(context).filter(|_| has_own_format).unwrap_or_default()
 }

@@ -1,8 +1,8 @@
 //! Finds the values of a snapshot's range for a scan in log order.
 //!
 //! The log does not say which of its values are current, and a lookup for each would be a random read. So a sweep of
-//! the index *marks* the offsets in as many segments as fit in memory, and another follows when those are read. Marks
-//! are only a cache: any request can cause the sweep that it needs. See `journal/log-order-scans.md`.
+//! the index collects the offsets in as many segments as fit in memory, and another follows when those are read.
+//! Offsets are only a cache: any request can cause the sweep that it needs. See `journal/log-order-scans.md`.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -24,11 +24,11 @@ use crate::{
     tuning::MAX_SWEEP_STEP_ENTRY_COUNT,
 };
 
-/// Of the scans that have marks at one time.
-pub const MAX_MARKED_SCAN_COUNT: usize = 2;
-/// A scan that is idle for this long loses its marks.
+/// Of the scans that have offsets at one time.
+pub const MAX_LOG_ORDER_SCAN_COUNT: usize = 2;
+/// A scan that is idle for this long loses its offsets.
 const SCAN_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A segment that is idle for this long no longer keeps its marks during a sweep.
+/// A segment that is idle for this long no longer keeps its offsets during a sweep.
 const SEGMENT_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A random read costs about as much as reading this many bytes in sequence.
 const RANDOM_READ_BYTES: u64 = 16 << 10;
@@ -36,15 +36,15 @@ const RANDOM_READ_BYTES: u64 = 16 << 10;
 const MAX_SWEEP_COUNT: u64 = 128;
 /// A sweep divides its range into this many parts, each with its own thread.
 const SWEEP_PART_COUNT: usize = 4;
-const MARK_SIZE: usize = size_of::<u32>();
+const OFFSET_SIZE: usize = size_of::<u32>();
 
 #[derive(Default)]
-struct UnsortedMarks {
+struct UnsortedOffsets {
     offsets: Vec<u32>,
     end_offset: u32,
 }
 
-pub struct SegmentMarks {
+pub struct SegmentOffsets {
     /// Ascending. The first page of each segment sorts them, so that several threads share that work.
     pub offsets: LazyLock<Vec<u32>, Box<dyn FnOnce() -> Vec<u32> + Send>>,
     memory_bytes: usize,
@@ -54,18 +54,18 @@ pub struct SegmentMarks {
     pub next_segment: Option<SegmentId>,
 }
 
-impl UnsortedMarks {
+impl UnsortedOffsets {
     fn get_memory_bytes(&self) -> usize {
-        self.offsets.capacity() * MARK_SIZE
+        self.offsets.capacity() * OFFSET_SIZE
     }
 
-    fn finish(self, next_segment: Option<SegmentId>) -> SegmentMarks {
+    fn finish(self, next_segment: Option<SegmentId>) -> SegmentOffsets {
         let (memory_bytes, Self { mut offsets, end_offset }) = (self.get_memory_bytes(), self);
         let sort_offsets = move || {
             offsets.sort_unstable();
             offsets
         };
-        SegmentMarks {
+        SegmentOffsets {
             offsets: LazyLock::new(Box::new(sort_offsets)),
             memory_bytes,
             end_offset,
@@ -83,15 +83,16 @@ pub struct RangeSummary {
 
 struct Sweep {
     first_segment: SegmentId,
-    /// The lowest one whose marks did not fit.
+    /// The lowest one whose offsets did not fit.
     end_segment: Option<SegmentId>,
     /// Disjoint parts of the scan's range. Each step advances all of them.
     remaining_ranges: Vec<KeyRange>,
-    segments: BTreeMap<SegmentId, UnsortedMarks>,
+    segments: BTreeMap<SegmentId, UnsortedOffsets>,
     memory_bytes: usize,
     max_memory_bytes: usize,
     row_count: u64,
-    /// Those with a value of the range, marked or not. Only a sweep from the start of the log lists them.
+    /// Those with a value of the range, whether or not their offsets are kept. Only a sweep from the start of the log
+    /// lists them.
     used_segments: Option<HashSet<SegmentId, FixedState>>,
 }
 
@@ -118,19 +119,19 @@ fn list_values(
 }
 
 impl Sweep {
-    fn add_mark(&mut self, segment: SegmentId, offset: u32, length: u32) {
-        let marks = self.segments.entry(segment).or_default();
-        if marks.offsets.len() == marks.offsets.capacity() {
-            let old_bytes = marks.get_memory_bytes();
-            marks.offsets.reserve_exact(marks.offsets.len() / 8 + 16);
-            self.memory_bytes += marks.get_memory_bytes() - old_bytes;
+    fn add_offset(&mut self, segment: SegmentId, offset: u32, length: u32) {
+        let live_offsets = self.segments.entry(segment).or_default();
+        if live_offsets.offsets.len() == live_offsets.offsets.capacity() {
+            let old_bytes = live_offsets.get_memory_bytes();
+            live_offsets.offsets.reserve_exact(live_offsets.offsets.len() / 8 + 16);
+            self.memory_bytes += live_offsets.get_memory_bytes() - old_bytes;
         }
-        marks.offsets.push(offset);
-        marks.end_offset = marks.end_offset.max(offset + VALUE_CHECKSUM_SIZE + length);
+        live_offsets.offsets.push(offset);
+        live_offsets.end_offset = live_offsets.end_offset.max(offset + VALUE_CHECKSUM_SIZE + length);
         while self.memory_bytes > self.max_memory_bytes && self.segments.len() > 1 {
-            let (segment, marks) = self.segments.pop_last().expect("there are several segments");
+            let (segment, live_offsets) = self.segments.pop_last().expect("there are several segments");
             (self.end_segment, self.memory_bytes) =
-                (Some(segment), self.memory_bytes - marks.get_memory_bytes());
+                (Some(segment), self.memory_bytes - live_offsets.get_memory_bytes());
         }
     }
 
@@ -148,7 +149,7 @@ impl Sweep {
             self.row_count += 1;
             self.used_segments.iter_mut().for_each(|segments| _ = segments.insert(segment));
             if segment >= self.first_segment && self.end_segment.is_none_or(|end| segment < end) {
-                self.add_mark(segment, offset, length);
+                self.add_offset(segment, offset, length);
             }
         }
         self.remaining_ranges.retain(|range| range.start != range.end);
@@ -160,8 +161,8 @@ impl Sweep {
             (self.used_segments.as_ref()?, &snapshot.cut.segments.get_manifest().segments);
         let log_bytes: u64 =
             segments.iter().filter_map(|segment| lengths.get(segment)).copied().map(u64::from).sum();
-        let mark_bytes = self.row_count * MARK_SIZE as u64;
-        let sweep_count = (mark_bytes / self.max_memory_bytes.max(1) as u64).min(segments.len() as u64);
+        let offset_bytes = self.row_count * OFFSET_SIZE as u64;
+        let sweep_count = (offset_bytes / self.max_memory_bytes.max(1) as u64).min(segments.len() as u64);
         Some(RangeSummary {
             first_segment: self.segments.keys().next().copied(),
             is_faster_in_key_order: self.row_count * RANDOM_READ_BYTES <= log_bytes
@@ -170,15 +171,15 @@ impl Sweep {
     }
 }
 
-struct MarkedSegment {
-    marks: Arc<SegmentMarks>,
+struct SweptSegment {
+    live_offsets: Arc<SegmentOffsets>,
     /// `None` before its first page and after its last.
     last_use_time: Option<Instant>,
 }
 
 #[derive(Default)]
-struct MarkedSegments {
-    by_id: BTreeMap<SegmentId, MarkedSegment>,
+struct SweptSegments {
+    by_id: BTreeMap<SegmentId, SweptSegment>,
     summary: Option<RangeSummary>,
 }
 
@@ -190,45 +191,47 @@ pub enum SweepStep {
     UnusedSegment,
 }
 
-/// The marks of one range of one snapshot.
-pub struct ScanMarks {
+/// The offsets of one range of one snapshot.
+pub struct LiveOffsets {
     snapshot_id: u64,
     range: KeyRange,
     max_memory_bytes: usize,
     /// Locked before `segments`.
     sweep: Mutex<Option<Sweep>>,
-    segments: Mutex<MarkedSegments>,
+    segments: Mutex<SweptSegments>,
 }
 
-impl ScanMarks {
+impl LiveOffsets {
     pub fn get_summary(&self) -> Option<RangeSummary> {
         self.segments.lock().summary
     }
 
     /// The segment keeps them during sweeps until [`Self::finish_segment`].
-    pub fn get_segment_marks(&self, segment: SegmentId) -> Option<Arc<SegmentMarks>> {
+    pub fn get_segment_offsets(&self, segment: SegmentId) -> Option<Arc<SegmentOffsets>> {
         let mut segments = self.segments.lock();
-        let marked = segments.by_id.get_mut(&segment)?;
-        marked.last_use_time = Some(Instant::now());
-        Some(marked.marks.clone())
+        let swept = segments.by_id.get_mut(&segment)?;
+        swept.last_use_time = Some(Instant::now());
+        Some(swept.live_offsets.clone())
     }
 
     pub fn finish_segment(&self, segment: SegmentId) {
-        self.segments.lock().by_id.entry(segment).and_modify(|marked| marked.last_use_time = None);
+        self.segments.lock().by_id.entry(segment).and_modify(|swept| swept.last_use_time = None);
     }
 
     /// Returns `None` while the segments that are being read take half of the memory.
     fn start_sweep(&self, segment: Option<SegmentId>, now: Instant) -> Option<Sweep> {
         let by_id = &mut self.segments.lock().by_id;
-        let is_in_use = |marked: &MarkedSegment| {
-            marked.last_use_time.is_some_and(|time| now < time + SEGMENT_IDLE_TIMEOUT)
-        };
-        let used_bytes: usize =
-            by_id.values().filter(|marked| is_in_use(marked)).map(|marked| marked.marks.memory_bytes).sum();
+        let is_in_use =
+            |swept: &SweptSegment| swept.last_use_time.is_some_and(|time| now < time + SEGMENT_IDLE_TIMEOUT);
+        let used_bytes: usize = by_id
+            .values()
+            .filter(|swept| is_in_use(swept))
+            .map(|swept| swept.live_offsets.memory_bytes)
+            .sum();
         if used_bytes > self.max_memory_bytes / 2 {
             return None;
         }
-        by_id.retain(|_, marked| is_in_use(marked));
+        by_id.retain(|_, swept| is_in_use(swept));
         Some(Sweep {
             first_segment: segment.unwrap_or(SegmentId(0)),
             end_segment: None,
@@ -241,7 +244,7 @@ impl ScanMarks {
         })
     }
 
-    /// Blocks for one step towards the marks of `segment`, or without one towards the summary.
+    /// Blocks for one step towards the offsets of `segment`, or without one towards the summary.
     pub fn advance_sweep(
         &self,
         index: &Index,
@@ -274,15 +277,15 @@ impl ScanMarks {
         let (summary, mut next_segment) = (sweep.summarize_range(snapshot), sweep.end_segment);
         let is_unused =
             segment == Some(sweep.first_segment) && !sweep.segments.contains_key(&sweep.first_segment);
-        for (segment, marks) in sweep.segments.into_iter().rev() {
-            let marks = marks.finish(next_segment.replace(segment));
+        for (segment, live_offsets) in sweep.segments.into_iter().rev() {
+            let live_offsets = live_offsets.finish(next_segment.replace(segment));
             // No other sweep may discard the first segment before the request that has waited for it.
             let last_use_time = (segment == sweep.first_segment).then_some(now);
             self.segments
                 .lock()
                 .by_id
                 .entry(segment)
-                .or_insert(MarkedSegment { marks: Arc::new(marks), last_use_time });
+                .or_insert(SweptSegment { live_offsets: Arc::new(live_offsets), last_use_time });
         }
         let mut segments = self.segments.lock();
         segments.summary = segments.summary.or(summary);
@@ -290,41 +293,50 @@ impl ScanMarks {
     }
 }
 
-/// The marks of all scans, each with the time of its last request.
+/// The offsets of all scans, each with the time of its last request.
 #[derive(Default)]
-pub struct MarkTable(Mutex<Vec<(Arc<ScanMarks>, Instant)>>);
+pub struct LiveOffsetCache(Mutex<Vec<(Arc<LiveOffsets>, Instant)>>);
 
-impl MarkTable {
-    /// Returns `None` if [`MAX_MARKED_SCAN_COUNT`] other scans have marks.
+impl LiveOffsetCache {
+    /// Returns `None` if [`MAX_LOG_ORDER_SCAN_COUNT`] other scans have offsets.
     pub fn get_or_add_scan(
         &self,
         snapshot_id: u64,
         range: &KeyRange,
         max_memory_bytes: usize,
-    ) -> Option<Arc<ScanMarks>> {
+    ) -> Option<Arc<LiveOffsets>> {
         let mut scans = self.0.lock();
-        let is_requested = |marks: &ScanMarks| marks.snapshot_id == snapshot_id && marks.range == *range;
-        if let Some((marks, last_use_time)) = scans.iter_mut().find(|(marks, _)| is_requested(marks)) {
+        let is_requested = |live_offsets: &LiveOffsets| {
+            live_offsets.snapshot_id == snapshot_id && live_offsets.range == *range
+        };
+        if let Some((live_offsets, last_use_time)) =
+            scans.iter_mut().find(|(live_offsets, _)| is_requested(live_offsets))
+        {
             *last_use_time = Instant::now();
-            return Some(marks.clone());
+            return Some(live_offsets.clone());
         }
-        (scans.len() < MAX_MARKED_SCAN_COUNT).then(|| {
+        (scans.len() < MAX_LOG_ORDER_SCAN_COUNT).then(|| {
             let (sweep, segments) = Default::default();
-            let marks =
-                Arc::new(ScanMarks { snapshot_id, range: range.clone(), max_memory_bytes, sweep, segments });
-            scans.push((marks.clone(), Instant::now()));
-            marks
+            let live_offsets = Arc::new(LiveOffsets {
+                snapshot_id,
+                range: range.clone(),
+                max_memory_bytes,
+                sweep,
+                segments,
+            });
+            scans.push((live_offsets.clone(), Instant::now()));
+            live_offsets
         })
     }
 
-    pub fn remove_scan(&self, marks: &Arc<ScanMarks>) {
-        self.0.lock().retain(|(other, _)| !Arc::ptr_eq(other, marks));
+    pub fn remove_scan(&self, live_offsets: &Arc<LiveOffsets>) {
+        self.0.lock().retain(|(other, _)| !Arc::ptr_eq(other, live_offsets));
     }
 
-    /// Removes the marks of idle scans, and of the snapshot `released_id`.
+    /// Removes the offsets of idle scans, and of the snapshot `released_id`.
     pub(super) fn remove_unused(&self, released_id: Option<u64>) {
-        self.0.lock().retain(|(marks, last_use_time)| {
-            Some(marks.snapshot_id) != released_id && last_use_time.elapsed() < SCAN_IDLE_TIMEOUT
+        self.0.lock().retain(|(live_offsets, last_use_time)| {
+            Some(live_offsets.snapshot_id) != released_id && last_use_time.elapsed() < SCAN_IDLE_TIMEOUT
         });
     }
 }

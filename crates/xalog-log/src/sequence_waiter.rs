@@ -24,26 +24,26 @@ struct Waiters {
 
 /// Removes the waker of a wait that is dropped. Its sequence number may never be reached.
 struct Registration<'a> {
-    watermark: &'a Watermark,
+    waiter: &'a SequenceWaiter,
     key: (u64, u64),
 }
 
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
         // Otherwise `advance_to` removes it. A waker may own a task, so it is dropped without the lock.
-        if self.watermark.get_sequence() < self.key.0 {
-            let waker = self.watermark.waiters.lock().wakers.remove(&self.key);
+        if self.waiter.get_sequence() < self.key.0 {
+            let waker = self.waiter.waiters.lock().wakers.remove(&self.key);
             drop(waker);
         }
     }
 }
 
-pub struct Watermark {
+pub struct SequenceWaiter {
     sequence: AtomicU64,
     waiters: Mutex<Waiters>,
 }
 
-impl Watermark {
+impl SequenceWaiter {
     pub fn new(sequence: u64) -> Self {
         Self { sequence: AtomicU64::new(sequence), waiters: Mutex::default() }
     }
@@ -102,7 +102,7 @@ impl Watermark {
             }
             let registration = registration.get_or_insert_with(|| {
                 waiters.wait_count += 1;
-                Registration { watermark: self, key: (sequence, waiters.wait_count) }
+                Registration { waiter: self, key: (sequence, waiters.wait_count) }
             });
             let previous_waker = waiters.wakers.insert(registration.key, context.waker().clone());
             drop((waiters, previous_waker));
@@ -121,16 +121,16 @@ mod tests {
     /// A leader's monitor starts and drops a wait for failure 20 times a second.
     #[test]
     fn a_day_of_dropped_waits_leaves_only_the_waiter_that_is_alive() {
-        let watermark = Watermark::new(0);
-        let mut live_wait = watermark.wait_for(2).boxed();
+        let waiter = SequenceWaiter::new(0);
+        let mut live_wait = waiter.wait_for(2).boxed();
         for _ in 0..20 * 86_400 {
-            assert!(watermark.wait_for(u64::MAX).now_or_never().is_none());
+            assert!(waiter.wait_for(u64::MAX).now_or_never().is_none());
             assert!((&mut live_wait).now_or_never().is_none());
         }
-        watermark.advance_to(1);
-        assert_eq!(watermark.waiters.lock().wakers.len(), 1);
-        watermark.advance_to(2);
-        assert_eq!(watermark.waiters.lock().wakers.len(), 0);
+        waiter.advance_to(1);
+        assert_eq!(waiter.waiters.lock().wakers.len(), 1);
+        waiter.advance_to(2);
+        assert_eq!(waiter.waiters.lock().wakers.len(), 0);
         assert!(live_wait.now_or_never().unwrap().is_ok());
     }
 }

@@ -22,13 +22,13 @@ use xalog_log::{HistoryPosition, StoreId};
 
 use crate::{
     Archive, ArchiveError, ArchiveMetrics, Base, CutStart, MAX_POINT_DISTANCE_MS, Result, Round, StoreEntry,
-    admission::{
-        Admission, AdmissionRules, TAKEOVER_DELAY, check_same_fleet, is_any_store_proven,
-        is_whole_fleet_proven,
-    },
     base_job::{JobDirectory, take_base},
     cut_check::check_live_stores,
     error::catch_damage,
+    identity_check::{
+        ChainAction, StoreIdentityCheck, TAKEOVER_DELAY, check_same_fleet, is_any_store_proven,
+        is_whole_fleet_proven,
+    },
     pruning::Pruner,
     round_watch::{RoundWatch, write_heartbeats},
     store_source::StoreSource,
@@ -159,12 +159,12 @@ async fn advance_store(
     round: &Round,
     source: &mut StoreSource,
     (store_id, target): (StoreId, HistoryPosition),
-    admission: Admission,
+    action: ChainAction,
 ) -> (Option<StoreEntry>, Result<bool>) {
     let mut entry = round.find_store(store_id).cloned();
-    match (&mut entry, admission) {
-        (_, Admission::Deferred(error)) => return (entry, Err(error)),
-        (Some(store), Admission::ContinuesChain) => {
+    match (&mut entry, action) {
+        (_, ChainAction::Deferred(error)) => return (entry, Err(error)),
+        (Some(store), ChainAction::ContinuesChain) => {
             let count_bytes = |byte_count| _ = metrics.chunk_bytes.inc_by(byte_count);
             match source.copy_batches(archive, round, store, target, count_bytes).await {
                 Err(ArchiveError::Gap(reason)) => report_gap(metrics, store_id, &reason),
@@ -227,33 +227,36 @@ impl Archiver<'_> {
         result.inspect_err(|error| self.report_error(subject.into(), error)).ok()
     }
 
-    /// Returns the admission of each store that has answered, or `None` if this process must not write a round.
-    async fn admit_stores(
+    /// Returns the action of each store that has answered, or `None` if this process must not write a round.
+    async fn check_stores(
         &mut self,
-        rules: &AdmissionRules<'_>,
+        identity_check: &StoreIdentityCheck<'_>,
         positions: &[Option<(StoreId, CutStart)>],
-    ) -> Result<Option<Vec<Admission>>> {
-        check_same_fleet(rules.options, rules.previous, &self.sources)?;
+    ) -> Result<Option<Vec<ChainAction>>> {
+        check_same_fleet(identity_check.options, identity_check.previous, &self.sources)?;
         let queries = self.sources.iter_mut().zip(positions).filter_map(|(source, position)| {
-            position.map(|(store_id, start)| rules.admit_store(source, (store_id, start.position)))
+            position.map(|(store_id, start)| identity_check.check_store(source, (store_id, start.position)))
         });
-        let admissions = join_all(queries).await.into_iter().collect::<Result<Vec<_>>>()?;
-        let is_owner = rules.is_fleet_proven
-            || is_any_store_proven(rules.previous, &self.sources)
-            || admissions.iter().any(|admission| matches!(admission, Admission::StartsChain));
-        if is_owner && !admissions.iter().any(|admission| matches!(admission, Admission::AwaitsTakeover)) {
-            if rules.is_replaced_fleet_proven(&self.sources, positions, &admissions) {
+        let actions = join_all(queries).await.into_iter().collect::<Result<Vec<_>>>()?;
+        let is_owner = identity_check.is_fleet_proven
+            || is_any_store_proven(identity_check.previous, &self.sources)
+            || actions.iter().any(|action| matches!(action, ChainAction::StartsChain));
+        if is_owner && !actions.iter().any(|action| matches!(action, ChainAction::AwaitsTakeover)) {
+            if identity_check.is_replaced_fleet_proven(&self.sources, positions, &actions) {
                 self.may_prune.send_replace(true);
             } else if self.round_watch.is_storage_full && !*self.may_prune.borrow() {
-                self.report_error("cannot prune the full archive".into(), &rules.describe_unproven_fleet());
+                self.report_error(
+                    "cannot prune the full archive".into(),
+                    &identity_check.describe_unproven_fleet(),
+                );
             }
-            return Ok(Some(admissions));
+            return Ok(Some(actions));
         }
         self.metrics.lagging_stores.set(positions.len() as i64);
-        for ((store_id, _), admission) in positions.iter().flatten().zip(admissions) {
-            let error = match admission {
-                Admission::Deferred(error) => error,
-                Admission::AwaitsTakeover => ArchiveError::Store(
+        for ((store_id, _), action) in positions.iter().flatten().zip(actions) {
+            let error = match action {
+                ChainAction::Deferred(error) => error,
+                ChainAction::AwaitsTakeover => ArchiveError::Store(
                     "it has a new timeline; waiting for any archiver that still reaches the archived one"
                         .into(),
                 ),
@@ -280,16 +283,16 @@ impl Archiver<'_> {
         let positions = if starts.contains(&None) { starts.clone() } else { self.read_positions().await? };
         let has_horizons = !starts.contains(&None) && self.round_start_time.elapsed() <= MAX_READ_DURATION;
         let (checked_stores, options) = (self.check_fleet(&positions).await, self.options.clone());
-        let rules = AdmissionRules {
+        let identity_check = StoreIdentityCheck {
             options: &options,
             previous,
             is_fleet_checked: checked_stores.is_some(),
             is_fleet_proven: is_whole_fleet_proven(&options, previous, &self.sources),
         };
-        if rules.is_fleet_proven && is_any_store_proven(previous, &self.sources) {
+        if identity_check.is_fleet_proven && is_any_store_proven(previous, &self.sources) {
             self.may_prune.send_replace(true);
         }
-        let Some(admissions) = self.admit_stores(&rules, &positions).await? else { return Ok(None) };
+        let Some(actions) = self.check_stores(&identity_check, &positions).await? else { return Ok(None) };
         let mut stores = previous.stores.clone();
         stores.retain(|store| !self.options.retired_store_ids.contains(&store.store_id));
         for store in &mut stores {
@@ -313,11 +316,8 @@ impl Archiver<'_> {
         let (context, shared_round) = ((self.archive, self.metrics), &round);
         let answers =
             self.sources.iter_mut().zip(&positions).filter_map(|(source, answer)| Some((source, (*answer)?)));
-        let copies = answers.zip(admissions).map(|((source, (store_id, start)), admission)| async move {
-            (
-                store_id,
-                advance_store(context, shared_round, source, (store_id, start.position), admission).await,
-            )
+        let copies = answers.zip(actions).map(|((source, (store_id, start)), action)| async move {
+            (store_id, advance_store(context, shared_round, source, (store_id, start.position), action).await)
         });
         let results = tokio::select! {
             results = stream::iter(copies).buffer_unordered(CONCURRENT_STORE_COUNT).collect::<Vec<_>>() => results,
@@ -339,7 +339,7 @@ impl Archiver<'_> {
                 Ok(is_current) => current_store_count += usize::from(is_current),
                 Err(error) => {
                     let error = match error {
-                        ArchiveError::Diverged(reason) => rules.describe_lost_records(&reason),
+                        ArchiveError::Diverged(reason) => identity_check.describe_lost_records(&reason),
                         error => error,
                     };
                     self.report_error(format!("the archive lags behind store {store_id}"), &error)
@@ -358,9 +358,9 @@ impl Archiver<'_> {
                 .entry(store_id)
                 .and_modify(|store| store.start = is_before(store.position).then_some(start));
         }
-        round.checks.has_passed_fleet_check = rules.is_fleet_checked;
+        round.checks.has_passed_fleet_check = identity_check.is_fleet_checked;
         round.is_complete = has_horizons
-            && rules.is_fleet_checked
+            && identity_check.is_fleet_checked
             && lagging_store_count == 0
             && stores.values().all(|store| store.start.is_some());
         round.stores = stores.into_values().collect();

@@ -3,7 +3,6 @@
 //! A restore calls [`Archive::find_restore_point`] and [`Archive::plan_restore`] once, and then
 //! [`xalog_backup::restore_cut`] with an [`ArchivedStore`] for each store.
 
-mod admission;
 mod archived_store;
 mod archiver;
 mod base;
@@ -11,6 +10,7 @@ mod base_job;
 mod chunk;
 mod cut_check;
 mod error;
+mod identity_check;
 mod layout;
 mod metrics;
 mod outage;

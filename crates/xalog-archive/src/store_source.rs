@@ -8,8 +8,8 @@ use xalog_log::{HistoryPosition, Location, SegmentId, StoreId};
 use xalog_proto::{BatchCursor, ErrorCode, LogEnd, ReadBatchesRequest, ReadBatchesResponse, TimelineStatus};
 
 use crate::{
-    Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, admission::Takeover,
-    error::catch_damage, planner::may_have_heuristic_commit,
+    Archive, ArchiveError, Base, CutStart, Result, Round, StoreEntry, error::catch_damage,
+    identity_check::Takeover, planner::may_have_heuristic_commit,
 };
 
 /// How long a round waits for a store's position. It covers a failover.

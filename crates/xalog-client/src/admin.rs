@@ -54,7 +54,7 @@ impl AdminClient {
 
     /// Returns why the store might stop serving if this member stopped now, or an empty string. Idle voters must first
     /// write to their disks.
-    pub async fn fetch_stop_objection(&self) -> Result<String, ClientError> {
+    pub async fn fetch_stop_blocker(&self) -> Result<String, ClientError> {
         let request = GetStatusRequest { probes_disks: true };
         Ok(self.request_status(&mut self.create_stub().await?, request).await?.stop_objection)
     }

@@ -1,6 +1,6 @@
 //! What a running transaction knows about its branch on one node.
 
-use crate::{id::Voter, shared::Shared, store::Store};
+use crate::{id::Voter, shared::CoordinatorState, store::Store};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum BranchStatus {
@@ -19,7 +19,7 @@ pub(crate) struct BranchHandle {
 }
 
 impl BranchHandle {
-    pub fn get_store<'a>(&self, shared: &'a Shared) -> &'a Store {
+    pub fn get_store<'a>(&self, shared: &'a CoordinatorState) -> &'a Store {
         let node = &shared.nodes[self.node_index];
         node.store.get().expect("a handle is created only for a node whose store is known")
     }

@@ -60,7 +60,8 @@ pub(crate) enum Record {
     /// Durable before the store takes part in a transaction.
     Store(StoreRecord),
     Retired(StoreKey),
-    /// Unless the transaction is marked, durable before any `Commit` is sent. Each point covers that participant's vote.
+    /// Unless the transaction is one-sync, durable before any `Commit` is sent. Each point covers that participant's
+    /// vote.
     Commit {
         id: TransactionId,
         participants: SmallVec<[(StoreKey, Point); 4]>,

@@ -12,7 +12,7 @@ use crate::{
     decision_log::{Record, StoreRecord},
     endpoint::{ConfiguredEndpoint, list_endpoints},
     recovery::RecoveryWorker,
-    shared::Shared,
+    shared::CoordinatorState,
     store::{Store, build_client_options},
     tuning::{MAX_PROBE_BACKOFF, MIN_PROBE_BACKOFF},
 };
@@ -25,7 +25,10 @@ impl ConfiguredEndpoint {
 
     /// Looks for the pinned store first. Without its ID, most of the endpoint's addresses must be its members,
     /// which no longer holds after two replacements.
-    async fn probe_store(&self, shared: &Shared) -> Result<(Client, GetStoreInfoResponse), ClientError> {
+    async fn probe_store(
+        &self,
+        shared: &CoordinatorState,
+    ) -> Result<(Client, GetStoreInfoResponse), ClientError> {
         // A client pins the first store that answers, so each probe needs a new one.
         let probe_with_id = async |expected_store_id| {
             let options = ClientOptions { expected_store_id, ..build_client_options(&shared.options) };
@@ -47,7 +50,7 @@ impl ConfiguredEndpoint {
     /// Connects and pins the store that this endpoint serves. Returns it with the sequence number of its pin.
     ///
     /// A refused store gets no request, even if the log knows it: it may be a copy.
-    async fn connect_store(&self, shared: &Shared) -> Result<(Arc<Store>, u64), String> {
+    async fn connect_store(&self, shared: &CoordinatorState) -> Result<(Arc<Store>, u64), String> {
         let endpoint = &self.endpoint;
         let (probe, response) = self.probe_store(shared).await.map_err(|error| error.to_string())?;
         let store_id = self.extract_store_id(response)?;
@@ -80,7 +83,7 @@ impl ConfiguredEndpoint {
     /// A store is in the log before it takes part in a transaction, so that recovery looks for it.
     async fn publish_store(
         &self,
-        shared: &Shared,
+        shared: &CoordinatorState,
         store: &Arc<Store>,
         log_sequence: u64,
     ) -> Result<(), String> {
@@ -111,7 +114,7 @@ impl ConfiguredEndpoint {
 }
 
 /// The background task of one endpoint.
-pub(crate) async fn run_endpoint(shared: Arc<Shared>, node_index: usize) {
+pub(crate) async fn run_endpoint(shared: Arc<CoordinatorState>, node_index: usize) {
     let node = &shared.nodes[node_index];
     let (store, log_sequence) = node.retry_until_success(|| node.connect_store(&shared)).await;
     tokio::join!(

@@ -8,9 +8,9 @@ use xalog_proto::{ORDERED_FORMAT_ID, Xid, parse_id_prefix};
 pub use xalog_proto::{ParseIdError, StoreKey, Voter, encode_participant_list};
 
 /// The `format_id` of every XID that this crate creates. A transaction has its XID before it is known
-/// to be marked.
+/// to be one-sync.
 pub const FORMAT_ID: i32 = xalog_proto::COORDINATOR_FORMAT_ID;
-/// Only under these does a context mark its transaction.
+/// Only under these is a context a participant list.
 pub const ONE_SYNC_FORMAT_IDS: [i32; 2] = [FORMAT_ID, ORDERED_FORMAT_ID];
 pub(crate) const LEGACY_FORMAT_ID: i32 = xalog_proto::LEGACY_COORDINATOR_FORMAT_ID;
 /// Lower IDs have `LEGACY_FORMAT_ID`. No transaction has this one.

@@ -25,11 +25,11 @@ mod endpoint;
 mod epochs;
 mod error;
 mod id;
-mod inquiry;
 mod lifecycle;
 mod maintenance;
 mod messages;
 mod options;
+mod participant_states;
 mod pins;
 mod protocol;
 mod recovery;
@@ -42,9 +42,9 @@ mod tuning;
 
 pub use error::{OpenError, OutcomeConflict, TransactionError};
 pub use id::{CoordinatorId, FORMAT_ID, ONE_SYNC_FORMAT_IDS, ParseIdError, StoreKey};
-pub use inquiry::Decision;
 pub use messages::build_decision_request;
 pub use options::CoordinatorOptions;
+pub use participant_states::Decision;
 pub use protocol::{
     branches::{Branch, BranchResults, LockPolicy},
     decision::{DecidedTransaction, Delivery, PreparedTransaction},

@@ -24,14 +24,14 @@ use crate::{
     id::{TransactionId, choose_epoch},
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
     pins::shares_address,
-    protocol::marked::run_takeover,
+    protocol::one_sync_commit::run_takeover,
     recovery::{
         release::run_release_timer,
-        resolution::{Resolution, run_resolutions},
+        resolution::{ResolutionTask, run_resolutions},
         results::RecoveryResults,
     },
     scheduling::stream_checks::run_stream_checks,
-    shared::{Coordinator, Owner, Shared},
+    shared::{Coordinator, CoordinatorState, Owner},
     store::{Store, StoreSet, build_client_options},
     table::TransactionTable,
 };
@@ -117,10 +117,10 @@ fn restore_stores(state: LoggedState) -> StoreSet {
     }
 }
 
-fn resume_commit(shared: &Shared, id: TransactionId, stores: Vec<StoreKey>) {
+fn resume_commit(shared: &CoordinatorState, id: TransactionId, stores: Vec<StoreKey>) {
     if stores.iter().any(|key| !shared.stores.retired_keys.contains(key)) {
         let mut shard = shared.table.lock_shard(id);
-        shard.entries.insert(id, shared.start_resolution(id, Resolution::LoggedCommit(stores)));
+        shard.entries.insert(id, shared.start_resolution(id, ResolutionTask::LoggedCommit(stores)));
     }
 }
 
@@ -168,7 +168,7 @@ impl Coordinator {
         let undelivered_commits = std::mem::take(&mut state.undelivered_commits);
         let (table, stores) = (TransactionTable::new(epochs.get_last_epoch()), restore_stores(state));
         let (resolution_sender, resolution_receiver) = mpsc::unbounded_channel();
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(CoordinatorState {
             id,
             epochs,
             pins,

@@ -8,16 +8,16 @@ use crate::{
     StoreKey,
     decision_log::{Point, Record},
     recovery::finished_ids::FinishedIds,
-    shared::Shared,
+    shared::CoordinatorState,
     table::Phase,
     tuning::DELIVERY_RECORD_INTERVAL,
 };
 
-fn list_points(shared: &Shared) -> Vec<(StoreKey, Point)> {
+fn list_points(shared: &CoordinatorState) -> Vec<(StoreKey, Point)> {
     shared.stores.list_stores().iter().map(|store| (store.key, store.get_newest_point())).collect()
 }
 
-fn record_timelines(shared: &Shared) {
+fn record_timelines(shared: &CoordinatorState) {
     for store in shared.stores.list_stores() {
         let ids = store.list_timeline_ids();
         if std::mem::replace(&mut *store.logged_timeline_ids.lock(), ids.clone()) != ids {
@@ -28,7 +28,7 @@ fn record_timelines(shared: &Shared) {
 
 /// Appends the deferred commit records, and a `Delivered` record if a commit has finished or a point differs
 /// from `logged_points`. A one-phase commit or a read leaves no other trace by which to recognize an old disk.
-pub(crate) fn record_deliveries(shared: &Shared, logged_points: &mut Vec<(StoreKey, Point)>) {
+pub(crate) fn record_deliveries(shared: &CoordinatorState, logged_points: &mut Vec<(StoreKey, Point)>) {
     let (commit_records, ids) = shared.table.take_unlogged_events();
     commit_records.iter().for_each(|record| _ = shared.log.append(record));
     // Read after the IDs, so that the points cover every acknowledgement.
@@ -42,7 +42,7 @@ pub(crate) fn record_deliveries(shared: &Shared, logged_points: &mut Vec<(StoreK
 }
 
 /// Appends everything that is still needed from the records so far. Returns its size in bytes.
-fn append_snapshot(shared: &Shared) -> u64 {
+fn append_snapshot(shared: &CoordinatorState) -> u64 {
     let mut byte_count = 0;
     let mut append_record = |record: Record| {
         let buffer = record.encode();
@@ -74,7 +74,7 @@ fn append_snapshot(shared: &Shared) -> u64 {
 }
 
 /// Replaces the full segments with a snapshot, once they are larger than the previous snapshot was.
-async fn compact_log(shared: &Arc<Shared>, snapshot_size: &mut u64) -> Result<(), LogError> {
+async fn compact_log(shared: &Arc<CoordinatorState>, snapshot_size: &mut u64) -> Result<(), LogError> {
     let head_segment = shared.log.get_end_position().batch.segment;
     let manifest = shared.log.get_manifest();
     let full_segments = manifest.segments.range(..head_segment);
@@ -94,7 +94,7 @@ async fn compact_log(shared: &Arc<Shared>, snapshot_size: &mut u64) -> Result<()
     tokio::task::spawn_blocking(remove_segments).await.unwrap_or(Err(LogError::Closed))
 }
 
-pub(crate) async fn run_maintenance(shared: Arc<Shared>) {
+pub(crate) async fn run_maintenance(shared: Arc<CoordinatorState>) {
     let maintain_log = async {
         let (mut snapshot_size, mut logged_points) = (0, Vec::new());
         loop {
@@ -117,7 +117,7 @@ pub(crate) async fn run_maintenance(shared: Arc<Shared>) {
 
 /// Tokio runs the tasks that another thread wakes one at a time, between local ones. Each commit
 /// would then be a write of its own. Woken from here, the commits of one sync share their writes.
-pub(crate) async fn relay_durable_sequence(shared: Arc<Shared>) {
+pub(crate) async fn relay_durable_sequence(shared: Arc<CoordinatorState>) {
     loop {
         match shared.log.wait_until_durable(shared.durable.get_sequence() + 1).await {
             Ok(()) => shared.durable.advance_to(shared.log.get_durable_sequence()),

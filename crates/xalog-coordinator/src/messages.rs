@@ -33,7 +33,7 @@ pub(crate) fn add_expected_vote(mut request: Request, expected_vote: ExpectedVot
     request
 }
 
-/// The commit of an unmarked transaction, until a participant has committed.
+/// The commit of a two-phase transaction, until a participant has committed.
 pub(crate) fn build_conditional_commit(xid: Xid) -> Request {
     Request::Commit(CommitRequest { xid: Some(xid), unless_fenced: true, ..Default::default() })
 }

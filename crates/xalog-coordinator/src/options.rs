@@ -12,12 +12,12 @@ pub struct CoordinatorOptions {
     pub streams_per_node: usize,
     /// Longest wait for a node's response, in addition to the request's lock timeout.
     pub request_timeout: Duration,
-    /// Longest time that a commit or rollback waits for acknowledgements. An unmarked commit waits up to
+    /// Longest time that a commit or rollback waits for acknowledgements. A two-phase commit waits up to
     /// `request_timeout` for its first one.
     pub delivery_timeout: Duration,
     /// Time between two `Recover` scans of a node. A reconnection starts one at once.
     pub recovery_interval: Duration,
-    /// Another coordinator's marked transaction is resolved once a branch has been prepared for this long.
+    /// Another coordinator's one-sync transaction is resolved once a branch has been prepared for this long.
     /// With `None`, this coordinator resolves only its own.
     pub takeover_timeout: Option<Duration>,
     /// Time between two `ReleaseOutcomes` calls to a node. With `None`, nodes keep every outcome.
@@ -29,7 +29,7 @@ pub struct CoordinatorOptions {
     /// A transaction waits in the coordinator while one of its nodes has more queued requests than it serves
     /// in this time. It must exceed the network's round trip by 30 ms, or it limits the throughput.
     pub max_queue_delay: Duration,
-    /// Shared with other coordinators of this process, so that their transactions wait for each
+    /// CoordinatorState with other coordinators of this process, so that their transactions wait for each
     /// other here instead of on the nodes.
     pub key_queues: Option<Arc<KeyQueues>>,
     /// `run_with_retries` starts no attempt later than this after the first.

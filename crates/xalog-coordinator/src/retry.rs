@@ -6,7 +6,8 @@ use tokio::time::{sleep, timeout};
 use xalog_client::{Attempt, CommitRecord};
 
 use crate::{
-    Coordinator, Transaction, TransactionError, scheduling::admission::FailurePolicy, tuning::MAX_OUTAGE_WAIT,
+    Coordinator, Transaction, TransactionError, scheduling::flow_control::FailurePolicy,
+    tuning::MAX_OUTAGE_WAIT,
 };
 
 #[derive(Debug)]

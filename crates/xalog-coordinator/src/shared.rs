@@ -17,12 +17,12 @@ use crate::{
     epochs::EpochHistory,
     id::TransactionId,
     pins::PinTable,
-    recovery::{resolution::Resolution, results::RecoveryResults},
+    recovery::{resolution::ResolutionTask, results::RecoveryResults},
     store::{Store, StoreSet},
     table::TransactionTable,
 };
 
-pub(crate) struct Shared {
+pub(crate) struct CoordinatorState {
     pub id: CoordinatorId,
     pub epochs: EpochHistory,
     pub pins: parking_lot::Mutex<PinTable>,
@@ -36,13 +36,13 @@ pub(crate) struct Shared {
     pub nodes: Vec<ConfiguredEndpoint>,
     pub stores: StoreSet,
     pub recovery_results: RecoveryResults,
-    pub resolution_sender: mpsc::UnboundedSender<(TransactionId, Resolution)>,
+    pub resolution_sender: mpsc::UnboundedSender<(TransactionId, ResolutionTask)>,
     pub compaction_lock: Arc<tokio::sync::Mutex<()>>,
     pub has_log_failed: AtomicBool,
     pub is_closed: AtomicBool,
 }
 
-impl Shared {
+impl CoordinatorState {
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::Acquire)
     }
@@ -60,7 +60,7 @@ impl Shared {
 
 /// Stops the background tasks when the last handle or transaction is dropped.
 pub(crate) struct Owner {
-    pub shared: Arc<Shared>,
+    pub shared: Arc<CoordinatorState>,
     pub tasks: tokio::sync::Mutex<JoinSet<()>>,
 }
 
@@ -69,7 +69,7 @@ pub(crate) struct Owner {
 pub struct Coordinator(pub(crate) Arc<Owner>);
 
 impl Coordinator {
-    pub(crate) fn get_shared(&self) -> &Shared {
+    pub(crate) fn get_shared(&self) -> &CoordinatorState {
         &self.0.shared
     }
 

@@ -96,7 +96,7 @@ pub(crate) struct Shard {
     pub separate_votes: HashMap<(TransactionId, ExpectedVote), Option<UnresolvedTransaction>>,
     /// Finished transactions whose commit records the log still counts as undelivered.
     delivered_ids: Vec<TransactionId>,
-    /// Of marked transactions. Nobody waits for these, so they share the sync of the next `Delivered` record.
+    /// Of one-sync transactions. Nobody waits for these, so they share the sync of the next `Delivered` record.
     pub deferred_records: Vec<RecordBuffer>,
 }
 

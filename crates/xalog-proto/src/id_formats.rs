@@ -4,7 +4,8 @@
 pub const COORDINATOR_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal2");
 /// The `format_id` of ordered IDs, which begin with their owner's start time: `xal3` in ASCII.
 pub const ORDERED_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal3");
-/// That of a coordinator of release 0.1.0, whose recovery would roll back marked transactions and release their outcomes.
+/// That of a coordinator of release 0.1.0, whose recovery would roll back one-sync transactions and release their
+/// outcomes.
 pub const LEGACY_COORDINATOR_FORMAT_ID: i32 = i32::from_be_bytes(*b"xalg");
 /// That of `xalog import`.
 pub const IMPORT_FORMAT_ID: i32 = i32::from_be_bytes(*b"ximp");

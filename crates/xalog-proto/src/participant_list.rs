@@ -1,4 +1,4 @@
-//! The `coordinator_context` of a marked transaction, which coordinators write and snapshots read.
+//! The `coordinator_context` of a one-sync transaction, which coordinators write and snapshots read.
 
 use std::{fmt, str::FromStr};
 
@@ -52,7 +52,7 @@ impl FromStr for StoreKey {
     }
 }
 
-/// A participant of a marked transaction, with a point in its history from before the vote. An old or
+/// A participant of a one-sync transaction, with a point in its history from before the vote. An old or
 /// restored copy of the store can thus tell that it may have lost the vote. Encoded with postcard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Voter {
@@ -79,7 +79,7 @@ pub fn decode_participant_list(context: &[u8]) -> Option<Vec<Voter>> {
     Some(voters)
 }
 
-/// Empty unless the vote is of a marked transaction. The context of another manager's `format_id` is opaque.
+/// Empty unless the vote is of a one-sync transaction. The context of another manager's `format_id` is opaque.
 pub fn list_one_sync_voters(format_id: i32, context: &[u8]) -> Vec<Voter> {
     let has_own_format = OutcomeExpiry::from_format_id(format_id) != OutcomeExpiry::AfterRetention;
     decode_participant_list(context).filter(|_| has_own_format).unwrap_or_default()

@@ -2,9 +2,9 @@
  * SINGLE_PROCESS, for Spin: three voters, of which the first has two processes. Any member may reach either of them at
  * any time. group.pml checks the protocol for one process of each ID, and treats the other one as an old disk.
  *
- * Assertion: a process that another has replaced is never one of two admitted votes.
+ * Assertion: a process that another has replaced is never one of two recovered votes.
  *
- * An election and a readmission are one step each, because VOTE_CONFIRMATION and READMISSION_WITNESS exchange the
+ * An election and a recovery are one step each, because VOTE_CONFIRMATION and RECOVERY_WITNESS exchange the
  * claims of all their participants before they end.
  */
 
@@ -23,7 +23,7 @@ mtype = { NO_RULE, WITNESS_CLAIM, VOTER_CLAIM, CLAIM_RENEWAL, CLAIM_REVOCATION, 
 /* Processes 0 and 1 have the first ID, and 2 and 3 are the other voters. */
 #define NONE 4
 #define HAS_FIRST_ID(p) (p < 2)
-bit is_admitted[4] = { 1, 0, 1, 1 };
+bit is_recovered[4] = { 1, 0, 1, 1 };
 /* For the first ID: the epoch, the count and the process, in that order of significance. 0 is no claim. */
 byte claim[4];
 #define COUNT_OF(value) (value / 2 % 8)
@@ -33,18 +33,18 @@ byte epoch = 1, leader = 2;
 byte current_process;
 /* The parameters of one step. */
 byte self, peer;
-bit was_admitted;
+bit was_recovered;
 
 inline merge_claim(receiver, sender) {
   claim[receiver] = (claim[sender] > claim[receiver] -> claim[sender] : claim[receiver]);
   if
   :: HAS_FIRST_ID(receiver) && claim[receiver] > 0 && claim[receiver] % 2 != receiver && !OMITS(CLAIM_REVOCATION) ->
-     is_admitted[receiver] = 0; leader = (leader == receiver -> NONE : leader)
+     is_recovered[receiver] = 0; leader = (leader == receiver -> NONE : leader)
   :: else
   fi
 }
 
-inline readmit_process() {
+inline recover_process() {
   if
   :: HAS_FIRST_ID(self) ->
      merge_claim(leader, self);
@@ -54,13 +54,13 @@ inline readmit_process() {
   :: else
   fi;
   merge_claim(self, leader);
-  is_admitted[self] = 1
+  is_recovered[self] = 1
 }
 
 inline elect_with_one_vote() {
   merge_claim(self, peer); merge_claim(peer, self);
   if
-  :: is_admitted[self] && is_admitted[peer] ->
+  :: is_recovered[self] && is_recovered[peer] ->
      assert((!HAS_FIRST_ID(self) || self == current_process) && (!HAS_FIRST_ID(peer) || peer == current_process));
      epoch++; leader = self
   :: else
@@ -69,9 +69,9 @@ inline elect_with_one_vote() {
 
 /* `peer` is the process of the first ID that takes part, and may be the candidate `self`. */
 inline elect_with_all_votes() {
-  epoch++; leader = NONE; was_admitted = is_admitted[self];
+  epoch++; leader = NONE; was_recovered = is_recovered[self];
   if
-  :: self == peer && !is_admitted[self] && !OMITS(VOTER_CLAIM) ->
+  :: self == peer && !is_recovered[self] && !OMITS(VOTER_CLAIM) ->
      merge_claim(2, self); merge_claim(3, self);
      claim[2] = CREATE_CLAIM(claim[2], self); claim[3] = CREATE_CLAIM(claim[3], self)
   :: else
@@ -80,17 +80,17 @@ inline elect_with_all_votes() {
   merge_claim(peer, self); merge_claim(2, self); merge_claim(3, self);
   if
   /* Its voters have made no claim for it. */
-  :: was_admitted && !is_admitted[self] && !OMITS(CAMPAIGN_END)
+  :: was_recovered && !is_recovered[self] && !OMITS(CAMPAIGN_END)
   :: else ->
      if
-     :: self == peer && !is_admitted[self] || !OMITS(CLAIM_RENEWAL) ->
+     :: self == peer && !is_recovered[self] || !OMITS(CLAIM_RENEWAL) ->
         claim[self] = CREATE_CLAIM(claim[self], peer)
      :: else
      fi;
-     is_admitted[self] = 1; leader = self;
-     current_process = (is_admitted[peer] -> peer : current_process)
+     is_recovered[self] = 1; leader = self;
+     current_process = (is_recovered[peer] -> peer : current_process)
   fi;
-  was_admitted = 0
+  was_recovered = 0
 }
 
 #define MAY_CLAIM (COUNT_OF(claim[0]) < MAX_CLAIM_COUNT && COUNT_OF(claim[1]) < MAX_CLAIM_COUNT && \
@@ -103,8 +103,8 @@ active proctype run_group() {
        select(self : 0 .. 3); select(peer : 0 .. 3);
        if
        :: !HAVE_SAME_ID -> merge_claim(self, peer)
-       :: is_admitted[self] = 0; claim[self] = (HAS_FIRST_ID(self) -> claim[self] : 0); leader = (leader == self -> NONE : leader)
-       :: MAY_CLAIM && leader != NONE && !is_admitted[self] && !(HAS_FIRST_ID(self) && HAS_FIRST_ID(leader)) -> readmit_process()
+       :: is_recovered[self] = 0; claim[self] = (HAS_FIRST_ID(self) -> claim[self] : 0); leader = (leader == self -> NONE : leader)
+       :: MAY_CLAIM && leader != NONE && !is_recovered[self] && !(HAS_FIRST_ID(self) && HAS_FIRST_ID(leader)) -> recover_process()
        :: epoch < MAX_EPOCH && !HAVE_SAME_ID -> elect_with_one_vote()
        :: MAY_CLAIM && epoch < MAX_EPOCH && HAS_FIRST_ID(peer) && (self == peer || !HAS_FIRST_ID(self)) -> elect_with_all_votes()
        fi;

@@ -11,7 +11,7 @@
 
 #define STEP_DOWN 1           /* The rule exists */
 #define TIP_REMOVAL 2         /* The log opens without a tip afterwards */
-#define ADMISSION_REMOVAL 3   /* A process without a tip is not admitted */
+#define RECOVERY_REMOVAL 3   /* A process without a tip is not recovered */
 #define HANDSHAKE_EVIDENCE 4  /* A follower lacks the batch only if its handshake has shown that */
 #define QUORUM_EVIDENCE 5     /* The followers that may have it are too few for a write quorum */
 #define VOTER_EVIDENCE 6      /* A learner's handshake does not count */
@@ -28,13 +28,13 @@
 #define BLOCKING_COUNT (VOTER_COUNT - WRITE_QUORUM + 1)
 #define WITH_TIP(set) ((set) & (VOTERS - !has_tip))
 #define IS_ELECTION_QUORUM(set) \
-  (COUNT((set) & admitted_set) >= WRITE_QUORUM || \
+  (COUNT((set) & recovered_set) >= WRITE_QUORUM || \
     COUNT(set) >= WRITE_QUORUM && COUNT(set) > BLOCKING_COUNT && COUNT(WITH_TIP(set)) >= BLOCKING_COUNT)
 #define LACKING_SET ((HAS(HANDSHAKE_EVIDENCE) -> handshake_set & ~intact_set : VOTERS - 1) & (HAS(VOTER_EVIDENCE) -> VOTERS : 63))
 #define IS_UNREPLICATED (HAS(STEP_DOWN) && COUNT(LACKING_SET) >= (HAS(QUORUM_EVIDENCE) -> BLOCKING_COUNT : 1))
 
 active proctype run_group() {
-  byte intact_set, handshake_set, vote_set, follower, admitted_set = VOTERS, step_down_count;
+  byte intact_set, handshake_set, vote_set, follower, recovered_set = VOTERS, step_down_count;
   /* The last two are about member 0. */
   bool is_acknowledged, is_leader, has_tip = true;
   select (intact_set : 0 .. VOTERS);
@@ -63,8 +63,8 @@ active proctype run_group() {
     assert(!is_acknowledged && step_down_count == 1);
     is_leader = false;
     has_tip = !HAS(TIP_REMOVAL);
-    admitted_set = admitted_set & ~(!has_tip && HAS(ADMISSION_REMOVAL))
+    recovered_set = recovered_set & ~(!has_tip && HAS(RECOVERY_REMOVAL))
   /* As a follower, it finds the damage in its last batch, which also costs the tip. */
-  :: !is_leader && has_tip -> has_tip = false; admitted_set = admitted_set & ~HAS(ADMISSION_REMOVAL)
+  :: !is_leader && has_tip -> has_tip = false; recovered_set = recovered_set & ~HAS(RECOVERY_REMOVAL)
   od
 }

@@ -9,12 +9,12 @@
  */
 
 #define FORMAT_QUORUM 1     /* Step 2 waits until a follower shows the membership */
-#define FORMAT_ADMISSION 2  /* That follower is admitted */
+#define FORMAT_RECOVERY 2  /* That follower is recovered */
 #define MEMBERSHIP_FENCE 3  /* FORMAT_FENCE: a binary stores no membership whose format it lacks */
 #define LOG_FENCE 4         /* FORMAT_FENCE: a leader sends such a binary no batch */
 #define STARTUP_FENCE 5     /* A binary does not start on a directory whose format it lacks */
 #define VERSION_CHECK 6
-#define VOTER_ADMISSION 7
+#define VOTER_RECOVERY 7
 #define MAX_LOSS_COUNT 2
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -33,7 +33,7 @@ Disk disks[3];
 /* Of member 0, to which the members are otherwise symmetric. */
 Disk image;
 bit max_format[3] = 1;
-bit is_admitted[3] = 1;
+bit is_recovered[3] = 1;
 bit is_leader[3];
 byte last_epoch, loss_count;
 /* Of the first leader that has taken step 2. */
@@ -69,13 +69,13 @@ inline win_election() {
   disks[member].promise = last_epoch;
   disks[member].version = 2 * last_epoch;
   is_leader[member] = 1;
-  is_admitted[member] = 1;
+  is_recovered[member] = 1;
   store_membership(peer)
 }
 
 inline restart_member() {
   is_leader[member] = 0;
-  is_admitted[member] = 0;
+  is_recovered[member] = 0;
   if
   :: max_format[member] = 1
   :: !HAS(STARTUP_FENCE) || !(disks[member].required_format || disks[member].log_format) -> max_format[member] = 0
@@ -88,7 +88,7 @@ active [6] proctype run_pair() {
   do
   :: atomic {
       if
-      :: last_epoch < MAX_EPOCH && MAY_VOTE(peer) && (!HAS(VOTER_ADMISSION) || is_admitted[member] && is_admitted[peer]) ->
+      :: last_epoch < MAX_EPOCH && MAY_VOTE(peer) && (!HAS(VOTER_RECOVERY) || is_recovered[member] && is_recovered[peer]) ->
         win_election()
       :: last_epoch < MAX_EPOCH && MAY_VOTE(peer) && MAY_VOTE(THIRD) -> win_election(); store_membership(THIRD)
       /* Step 1. The heartbeats that the command has checked may all be outdated. */
@@ -98,7 +98,7 @@ active [6] proctype run_pair() {
       :: disks[peer].version < disks[member].version && MAY_STORE(peer) -> store_membership(peer)
       /* Step 2 */
       :: is_leader[member] && disks[member].required_format &&
-          (!HAS(FORMAT_QUORUM) || HAS_VIEW(peer) && (!HAS(FORMAT_ADMISSION) || is_admitted[peer])) ->
+          (!HAS(FORMAT_QUORUM) || HAS_VIEW(peer) && (!HAS(FORMAT_RECOVERY) || is_recovered[peer])) ->
         /* A successor may have been elected already. */
         assert(disks[THIRD].version < disks[member].version || disks[THIRD].required_format);
         disks[member].log_format = 1;
@@ -106,8 +106,8 @@ active [6] proctype run_pair() {
       /* A batch */
       :: is_leader[member] && disks[member].log_format && FOLLOWS(peer) && (!HAS(LOG_FENCE) || max_format[peer]) ->
         disks[peer].log_format = 1
-      /* A readmission, with its witness */
-      :: is_leader[member] && HAS_VIEW(peer) && HAS_VIEW(THIRD) -> is_admitted[peer] = 1
+      /* A recovery, with its witness */
+      :: is_leader[member] && HAS_VIEW(peer) && HAS_VIEW(THIRD) -> is_recovered[peer] = 1
       :: restart_member()
       :: member == 0 && loss_count < MAX_LOSS_COUNT -> copy_disk(image, disks[0])
       :: member == 0 && loss_count < MAX_LOSS_COUNT -> loss_count++; copy_disk(disks[0], image); restart_member()

@@ -93,7 +93,7 @@ impl AppendStream {
         rounds: Arc<EpochRounds>,
     ) -> Result<Self> {
         let (send_call, mut replies) = link.peer.clone().open_stream().await?;
-        // `APPEND_ADMISSION` and `READ_ADMISSION`: the stream has its own name lookup, so it may reach another member.
+        // `APPEND_RECOVERY` and `READ_RECOVERY`: the stream has its own name lookup, so it may reach another member.
         send_call(Call { epoch: link.epoch, request: Request::GetStatus, data: Bytes::new() });
         let reply = replies.next().await.transpose()?;
         if !matches!(reply, Some((Response::Status(status), _)) if status.process_id == process_id) {

@@ -1,4 +1,4 @@
-//! The control plane of one member: elections, readmission and membership changes.
+//! The control plane of one member: elections, recovery and membership changes.
 //!
 //! [`Machine::step`] has no I/O, clock or random source. Time is counted in ticks of the member's own thread, so a
 //! member that was paused or starved does not take its own delay for the silence of another. No promise depends on them.
@@ -19,7 +19,7 @@ mod leader_health;
 mod membership;
 mod messages;
 mod peers;
-mod process_claims;
+mod process_identities;
 mod quorum_wait;
 mod report;
 mod shutdown;
@@ -35,7 +35,7 @@ pub use self::{
     commands::{Command, CommandError},
     degradation::HealthReport,
     delays::{Delay, HealthSample},
-    leader::{Ability, FollowerPlan, Readiness, ReplicationPlan, Successor},
+    leader::{FollowerPlan, LeaderEligibility, Readiness, ReplicationPlan, Successor},
     leader_health::{LogPhase, TransferCause},
     membership::{MAX_VOTER_COUNT, Member, MemberKind, Membership, Version, VoterSet},
     messages::{DamageReport, Heartbeat, MemberRole, RecordId, StepDownReport, StoredState, Tip},
@@ -50,7 +50,7 @@ use self::{
     forced_removal::ForcedRemoval,
     leader::Leadership,
     leader_health::LeaderTimeouts,
-    messages::ProcessClaim,
+    messages::ProcessIdentity,
     peers::Peers,
 };
 use crate::tuning::{STALLED_FOLLOWER_TICKS, STORE_RETRY_TICKS, TICK_INTERVAL};
@@ -61,7 +61,7 @@ pub struct Config {
     pub process_id: u64,
     /// Empty if the other members could not connect to it.
     pub own_address: String,
-    /// Those of `--peer`, until this process is admitted among several voters.
+    /// Those of `--peer`, until this process is recovered among several voters.
     pub peer_addresses: Vec<String>,
     pub leader_priority: u32,
     /// The newest format that the binary supports.
@@ -84,8 +84,8 @@ impl Config {
                 let placeholder_id = Member::create_placeholder_id(
                     self.process_id.wrapping_add(membership.members.len() as u64),
                 );
-                let has_vacancy = membership.count_future_voters() < MAX_VOTER_COUNT;
-                let kind = if has_vacancy { MemberKind::Joining } else { MemberKind::Learner };
+                let has_free_voter_slot = membership.count_future_voters() < MAX_VOTER_COUNT;
+                let kind = if has_free_voter_slot { MemberKind::Joining } else { MemberKind::Learner };
                 membership.members.push(Member::new(address, placeholder_id, kind));
             }
         }
@@ -100,7 +100,7 @@ pub struct LogReport {
     /// Of a damaged log: the last record that its headers show as acknowledged.
     pub lost_record: Option<RecordId>,
     /// `DISCARD_VOTE`: the tip of the copy that this process has discarded to make room for a file transfer. A machine keeps
-    /// it only if it was admitted then, and is admitted again once the transfer is installed, which reaches this tip.
+    /// it only if it was recovered then, and is recovered again once the transfer is installed, which reaches this tip.
     pub discarded_tip: Option<Tip>,
     pub damage: DamageReport,
     /// A new epoch must exceed it.
@@ -134,9 +134,9 @@ pub enum Event {
     Tick,
     /// Precedes each tick.
     HealthObserved(HealthSample),
-    /// Between ticks, while [`Machine::needs_probes`] holds, and for [`Machine::find_stop_objection_since`].
+    /// Between ticks, while [`Machine::needs_probes`] holds, and for [`Machine::find_stop_blocker_since`].
     ProbeDue,
-    /// Asks the idle voters for a write, for [`Machine::find_stop_objection_after_probe`].
+    /// Asks the idle voters for a write, for [`Machine::find_stop_blocker_after_probe`].
     DiskProbeRequested,
     /// The reply is [`Machine::create_heartbeat`] after the step.
     HeartbeatReceived(Heartbeat),
@@ -259,11 +259,11 @@ pub struct Machine {
     log_serial_number: u64,
     /// In the last broadcast. If each member ranked itself by a later tip, each would take itself for the best candidate.
     announced_tip: Option<Tip>,
-    /// `VOLATILE_ADMISSION`: this process is known to lack no promise or confirmation of its predecessors.
-    is_admitted: bool,
+    /// `VOLATILE_RECOVERY`: this process is known to lack no promise or confirmation of its predecessors.
+    is_recovered: bool,
     /// The latest for each member ID.
-    process_claims: BTreeMap<u64, ProcessClaim>,
-    /// It has given up its admission for good.
+    process_identities: BTreeMap<u64, ProcessIdentity>,
+    /// It has given up its recovered state for good.
     is_stopping: bool,
     /// See [`Heartbeat::is_stop_requested`].
     is_stop_requested: bool,
@@ -302,8 +302,8 @@ impl Machine {
             log: LogReport::default(),
             log_serial_number: 0,
             announced_tip: None,
-            is_admitted: false,
-            process_claims: BTreeMap::new(),
+            is_recovered: false,
+            process_identities: BTreeMap::new(),
             is_stopping: false,
             is_stop_requested: false,
             is_unready: false,
@@ -328,7 +328,7 @@ impl Machine {
         let urgent_state = self.get_urgent_state();
         self.apply_event(event);
         // Until then, the disk may be old, and lead back to a time with one voter.
-        if self.is_admitted && self.stored.membership.has_several_voters() {
+        if self.is_recovered && self.stored.membership.has_several_voters() {
             self.config.peer_addresses.clear();
         }
         match self.phase {
@@ -369,7 +369,7 @@ impl Machine {
                 self.health.delays.record_round_trip(&address, round_trip, reply.is_ok());
                 // A process that is starting, or whose binary lacks the store's format, counts as silent.
                 let (format, has_host_answered) = (self.get_required_format(), is_refused || reply.is_ok());
-                let reply = reply.and_then(|peer| peer.find_format_objection(format).map_or(Ok(peer), Err));
+                let reply = reply.and_then(|peer| peer.find_format_blocker(format).map_or(Ok(peer), Err));
                 if let Some(latest) =
                     self.peers.record_reply(&address, serial_number, reply, has_host_answered)
                 {
@@ -378,11 +378,11 @@ impl Machine {
                 }
             }
             Event::FollowerOpened { stored, log, has_synced_tip } => {
-                self.keep_admission_if(has_synced_tip);
+                self.stay_recovered_if(has_synced_tip);
                 self.open_directory(Phase::Follower, stored, log);
             }
             Event::EngineOpenedAlone { stored, log } => {
-                self.is_admitted = true;
+                self.is_recovered = true;
                 self.open_directory(Phase::Leader(Box::default()), stored, log);
                 self.claim_process(self.stored.id, self.config.process_id, self.stored.promised_epoch);
             }
@@ -408,7 +408,7 @@ impl Machine {
                 self.abandon_election();
             }
             Event::AdoptionEnded { epoch, log } => self.finish_adoption(epoch, log),
-            Event::RecordsLost => self.keep_admission_if(self.is_leader()),
+            Event::RecordsLost => self.stay_recovered_if(self.is_leader()),
             Event::StepDown { reason } => self.step_down(reason),
             Event::LogDrained { cause, successor_id } => self.finish_transfer(cause, successor_id),
             Event::Command(command) => {
@@ -416,7 +416,7 @@ impl Machine {
                 self.actions.extend(error.map(Action::RejectCommand));
             }
             Event::StopRequested => (self.is_stop_requested, self.needs_broadcast) = (true, true),
-            Event::Stopping => self.release_admission(),
+            Event::Stopping => self.revoke_own_recovery(),
             Event::LogObserved { .. } | Event::StateStored { .. } | Event::StoreFailed(_) => {}
         }
     }
@@ -444,22 +444,22 @@ impl Machine {
         if stored.promised_epoch != self.stored.promised_epoch {
             self.timers.leaderless_tick_count = 0;
         }
-        self.keep_admission_if(stored.membership.contains_id(stored.id));
-        self.process_claims.retain(|id, _| stored.membership.contains_id(*id));
+        self.stay_recovered_if(stored.membership.contains_id(stored.id));
+        self.process_identities.retain(|id, _| stored.membership.contains_id(*id));
         (self.stored, self.pending_state) = (stored, None);
     }
 
-    fn keep_admission_if(&mut self, condition: bool) {
-        self.is_admitted &= condition;
+    fn stay_recovered_if(&mut self, condition: bool) {
+        self.is_recovered &= condition;
         self.log.discarded_tip.take_if(|_| !condition);
     }
 
     fn set_log(&mut self, log: LogReport) {
-        let was_admitted = self.is_admitted || self.log.discarded_tip.is_some();
+        let was_recovered = self.is_recovered || self.log.discarded_tip.is_some();
         (self.log, self.log_serial_number, self.timers.unobserved_tick_count) = (log, self.serial_number, 0);
-        self.is_admitted = log.tip.is_some();
-        self.keep_admission_if(was_admitted);
-        self.lag.observe_tip(log.tip, self.is_admitted);
+        self.is_recovered = log.tip.is_some();
+        self.stay_recovered_if(was_recovered);
+        self.lag.observe_tip(log.tip, self.is_recovered);
     }
 
     fn can_store_state(&self) -> bool {
@@ -473,7 +473,7 @@ impl Machine {
 
     /// A change of this value is sent without waiting for the next tick.
     fn get_urgent_state(&self) -> impl Eq + use<> {
-        (self.get_role(), self.stored.get_view(), self.is_admitted, self.grants_pre_vote(), self.is_stopping)
+        (self.get_role(), self.stored.get_view(), self.is_recovered, self.grants_pre_vote(), self.is_stopping)
     }
 
     /// A directory that is no longer a member still asks the members for their leader.
@@ -509,7 +509,7 @@ impl Machine {
             own_address: self.config.own_address.clone(),
             serial_number: self.serial_number,
             role: self.get_role().into(),
-            is_admitted: self.is_admitted,
+            is_recovered: self.is_recovered,
             tip: self.log.tip,
             lost_record: self.log.lost_record,
             discarded_tip: self.log.discarded_tip,
@@ -517,8 +517,8 @@ impl Machine {
             timeline_id: self.log.timeline_id,
             grants_pre_vote: self.grants_pre_vote(),
             requests_votes: matches!(self.phase, Phase::Candidate(_)) && self.pending_state.is_none(),
-            admissions: self.list_admissions(),
-            process_claims: self.process_claims.values().copied().collect(),
+            recovery_grants: self.list_recovery_grants(),
+            process_identities: self.process_identities.values().copied().collect(),
             is_stop_requested: Some(self.is_stop_requested),
             is_log_stalled: Some(
                 matches!(self.phase, Phase::Follower)
@@ -576,7 +576,7 @@ impl Machine {
     }
 
     fn has_caught_up(&self) -> bool {
-        self.is_admitted && (self.lag.is_current || self.is_leader())
+        self.is_recovered && (self.lag.is_current || self.is_leader())
     }
 
     fn list_other_members(&self) -> impl Iterator<Item = &Member> + Clone {

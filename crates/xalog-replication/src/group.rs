@@ -280,8 +280,8 @@ impl GroupMember {
 
     /// Returns why the store might stop serving if this member stopped now. Only answers that follow this call count.
     /// With `probes_disks`, so do only voters that have recently completed a write.
-    pub async fn fetch_stop_objection(self: &Arc<Self>, probes_disks: bool) -> Option<String> {
-        if let Some(reason) = self.machine.lock().find_stop_objection() {
+    pub async fn fetch_stop_blocker(self: &Arc<Self>, probes_disks: bool) -> Option<String> {
+        if let Some(reason) = self.machine.lock().find_stop_blocker() {
             return Some(reason);
         }
         let (event, answer_timeout) = match probes_disks {
@@ -289,22 +289,21 @@ impl GroupMember {
             false => (Event::ProbeDue, MEMBER_HEARTBEAT_TIMEOUT),
         };
         let serial_number = self.report_numbered_event(event);
-        let find_objection = move |machine: &Machine| match probes_disks {
-            true => machine.find_stop_objection_after_probe(serial_number),
-            false => machine.find_stop_objection_since(serial_number),
+        let find_blocker = move |machine: &Machine| match probes_disks {
+            true => machine.find_stop_blocker_after_probe(serial_number),
+            false => machine.find_stop_blocker_since(serial_number),
         };
-        let is_settled = move |machine: &Machine| {
-            machine.find_stop_objection().is_some() || find_objection(machine).is_none()
-        };
+        let is_settled =
+            move |machine: &Machine| machine.find_stop_blocker().is_some() || find_blocker(machine).is_none();
         let _ = timeout(answer_timeout, self.machine.wait_until(is_settled)).await;
-        let objection = find_objection(&self.machine.lock());
-        objection.or_else(|| {
+        let blocker = find_blocker(&self.machine.lock());
+        blocker.or_else(|| {
             let awaits_index = self.get_replicator()?.state.lock().awaits_first_index();
             awaits_index.then(|| "no other voter has received this leader's index yet".into())
         })
     }
 
-    /// A memory snapshot restores the admission, but not the later promises and records.
+    /// A memory snapshot restores the recovered state, but not the later promises and records.
     fn check_vm_generation(self: &Arc<Self>) -> Result<()> {
         if !self.vm_generation.as_ref().is_some_and(VmGeneration::has_changed) {
             return Ok(());

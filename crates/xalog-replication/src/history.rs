@@ -149,7 +149,7 @@ pub fn save_discarded_tail(
         batch_count,
         saved_to = %path.display(),
         "discarding batches that the group's history lacks; they were acknowledged only if other members' disks were \
-         reverted or wrongly admitted"
+         reverted or wrongly recovered"
     );
     Ok(delete_old_discarded_files(replica)?)
 }

@@ -105,7 +105,7 @@ impl Session<'_> {
         if status.reached_tip < self.inspect(|follower| follower.highest_tip) {
             link.run_command(ControlRequest::ReportLostRecords(())).await?;
             self.update(|follower| follower.highest_tip = None);
-            fail!(Unreachable, "it has lost records that it had confirmed, and must be admitted again");
+            fail!(Unreachable, "it has lost records that it had confirmed, and must be recovered again");
         }
         self.update(|follower| (follower.highest_tip, follower.session_error) = (status.reached_tip, None));
         Ok(status)

@@ -115,8 +115,8 @@ pub const SYNCS_PER_ALLOCATION_STEP: u32 = 20;
 pub const CHECKPOINT_TIMEOUT_TICKS: u32 = 200;
 /// The same if no write quorum has confirmed a batch for this long, and its sessions fail after that.
 pub const REPLICATION_TIMEOUT_TICKS: u32 = 60;
-/// The same if only an election could admit a follower. It exceeds [`MEMBER_HEARTBEAT_TIMEOUT`].
-pub const UNADMITTED_FOLLOWER_TICKS: u32 = 40;
+/// The same if only an election could recover a follower. It exceeds [`MEMBER_HEARTBEAT_TIMEOUT`].
+pub const UNRECOVERED_FOLLOWER_TICKS: u32 = 40;
 /// A leader that could not serve leaves the next election to the others for this long.
 pub const ABSTENTION_TICKS: u32 = 60;
 /// Covers two slow writes of a state file. The other members start no election meanwhile. See [`extend_timeout`].

@@ -24,7 +24,7 @@ fn create_response<T>(message: T) -> Response<T> {
 
 impl AdminService {
     async fn collect_status(&self, probes_disks: bool) -> Response<NodeStatus> {
-        let stop_objection = self.0.member.fetch_stop_objection(probes_disks).await.unwrap_or_default();
+        let stop_objection = self.0.member.fetch_stop_blocker(probes_disks).await.unwrap_or_default();
         let MetricsReading { state, engine_status, metrics } = MetricsReading::collect(&self.0).await;
         let point = match &engine_status {
             Some(status) => Some(HistoryPoint {

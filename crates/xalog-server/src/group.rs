@@ -54,7 +54,7 @@ pub(crate) fn create_not_leader_error(report: MemberReport) -> Error {
 
 pub(crate) fn get_follower_state(report: &MemberReport) -> NodeState {
     match report {
-        MemberReport { is_admitted: false, .. }
+        MemberReport { is_recovered: false, .. }
         | MemberReport { has_caught_up: false, leader: Some(_), .. } => NodeState::Joining,
         MemberReport { role: MemberRole::Follower, leader: Some(_), .. } => NodeState::Following,
         _ => NodeState::Electing,
@@ -113,7 +113,7 @@ pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
             (report.health.sustained_delay, |delay_us| f64::from(delay_us) / 1e6);
         metrics.extend(list_metrics! {
             member_leader = u8::from(report.role == MemberRole::Leader), "1 if this member leads its group";
-            member_admitted = u8::from(report.is_admitted), "1 if this member counts in elections and confirms records";
+            member_admitted = u8::from(report.is_recovered), "1 if this member counts in elections and confirms records";
             member_epoch = get_epoch_counter(report.promised_epoch), "Counter of the epoch that this member leads or follows";
             member_last_record = report.last_sequence, "Sequence number of the last synced record";
             member_voters = report.voter_count, "Voters in this member's group, without the demoted ones";

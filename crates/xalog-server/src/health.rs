@@ -1,5 +1,5 @@
 //! `grpc.health.v1.Health`. A node is `SERVING` when it has recovered, and is neither stale nor blocked.
-//! An admitted follower is too, except for the service `ResourceManager`. A leader needs such a follower.
+//! A recovered follower is too, except for the service `ResourceManager`. A leader needs such a follower.
 
 use std::sync::Arc;
 

@@ -38,8 +38,8 @@ impl MetricsReading {
         let state = node.get_state(&phase).await;
         let mut metrics = list_metrics! {
             serving = u8::from(state == NodeState::Serving), "1 if the node has recovered and answers requests";
-            blocked = u8::from(state == NodeState::Blocked), "1 while responses wait for a stalled sync or an admitted follower";
-            following = u8::from(state == NodeState::Following), "1 if this is an admitted member that follows a leader";
+            blocked = u8::from(state == NodeState::Blocked), "1 while responses wait for a stalled sync or a recovered follower";
+            following = u8::from(state == NodeState::Following), "1 if this is a recovered member that follows a leader";
             rebuilding = u8::from(state == NodeState::Rebuilding), "1 while the index is rebuilt from the log";
             stale = u8::from(state == NodeState::Stale), "1 if the store lacks records that it acknowledged";
             slow_requests_total = node.diagnostics.get_slow_totals().request_count, "Requests that took --slow-request-threshold or longer";

@@ -60,7 +60,7 @@ async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
 }
 
 async fn check_safe_to_stop(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
-    match node.member.fetch_stop_objection(true).await {
+    match node.member.fetch_stop_blocker(true).await {
         None => (StatusCode::OK, "safe to stop\n".into()),
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }

@@ -28,7 +28,7 @@ pub enum Topology {
     SingleNode,
     /// One to five voters, with learners and backups.
     Group,
-    /// Several nodes, the owner of marked transactions, and resolvers.
+    /// Several nodes, the owner of one-sync transactions, and resolvers.
     Coordinated,
     /// `SingleNode` for an even seed and `Coordinated` for an odd one, with a client that reads snapshots.
     Snapshots,

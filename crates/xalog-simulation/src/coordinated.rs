@@ -23,7 +23,7 @@ use owner::{Booking, Owner};
 use rand::Rng;
 use snapshots::SnapshotReader;
 use tokio::time::{sleep, timeout};
-use xalog_coordinator::{Decision, StoreKey, one_sync::MarkedTransaction, resolver::run_resolver};
+use xalog_coordinator::{Decision, StoreKey, one_sync::OneSyncTransaction, resolver::run_resolver};
 use xalog_log::HistoryRetention;
 use xalog_platform::simulated_scheduler::build_runtime;
 use xalog_proto::{ErrorCode, ForgetRequest, Request, Response, Xid};
@@ -141,7 +141,7 @@ impl Run {
         let Some(Response::Recover(page)) = response else { bail!("listing store {store} got {response:?}") };
         for vote in page.branches {
             let xid = vote.xid.unwrap_or_default();
-            let transaction = MarkedTransaction::from_branch(&xid, &vote.coordinator_context);
+            let transaction = OneSyncTransaction::from_branch(&xid, &vote.coordinator_context);
             let voters = transaction.into_iter().flat_map(|transaction| transaction.voters);
             let probes =
                 voters.map(|voter| self.cluster.call_node(voter.store, build_get_branch(xid.clone())));

@@ -1,5 +1,5 @@
 //! Schedules of a group of one to five voters and its learners, whose membership changes. Any member may crash, pause or
-//! be cut off at any time. One at a time loses data, until it is admitted again, as `docs/replication.md` assumes.
+//! be cut off at any time. One at a time loses data, until it is recovered again, as `docs/replication.md` assumes.
 
 mod backups;
 mod change_feed;

@@ -249,7 +249,7 @@ async fn a_transfer_to_a_stopped_member_or_an_unknown_address_is_refused() {
     wait_until("the session has failed", is_unreachable).await;
     let run_transfer = |address: &str| group.run_command(leader, &["transfer-leadership", "--to", address]);
     let address = group.members[stopped].get_endpoint();
-    run_transfer(&address).assert_failure(4, "not an admitted follower");
+    run_transfer(&address).assert_failure(4, "not a recovered follower");
     run_transfer(&address.replace("127.0.0.1", "localhost")).assert_failure(4, "not a member");
     check_store(&group).await;
 }
@@ -314,7 +314,7 @@ async fn status_finds_a_leader_that_has_replaced_a_listed_member() {
 }
 
 #[tokio::test]
-async fn status_and_health_fail_while_the_leader_has_no_admitted_follower() {
+async fn status_and_health_fail_while_the_leader_has_no_recovered_follower() {
     let (mut group, [leader, lost, restarted]) = (TestGroup::create(3), [0, 1, 2]);
     group.members[leader].serve_arguments.extend(METRICS_ARGUMENTS.map(String::from));
     group.start_members().await;

@@ -40,7 +40,7 @@ struct Transaction {
     branches: Vec<(StoreId, Xid)>,
     /// The lowest of its votes', because a later one may be a duplicate that follows the commit.
     evidence_round_number: u64,
-    /// Empty unless it is marked.
+    /// Empty unless it is one-sync.
     voters: Vec<Voter>,
     /// A vote in doubt names its application.
     has_owner: bool,
@@ -219,7 +219,7 @@ fn weigh_store_evidence(
         branches.for_each(|branch| branch.application_name.clear());
     }
     let mut records = evidence.iter().filter_map(|evidence| evidence.records.get(&index));
-    // A store never starts a marked transaction's XID again.
+    // A store never starts a one-sync transaction's XID again.
     let is_reused = transaction.voters.is_empty() && records.any(|records| records.is_reused);
     let is_outcome = |branch: &TransactionBranch| {
         is_manager_outcome(branch, BranchState::Committed)
@@ -351,7 +351,8 @@ impl<S: EventSource> Planner<'_, S> {
         };
         heuristic_branches.into_iter().for_each(&mut add_branch);
         store.votes.values().for_each(|vote| add_branch(vote.branch.clone()));
-        // The owner of a marked transaction may have withdrawn a vote, and reported the rollback, by the round's time.
+        // The owner of a one-sync transaction may have withdrawn a vote, and reported the rollback, by the round's
+        // time.
         let later_rollbacks = store
             .later_events
             .iter()

@@ -54,7 +54,7 @@ struct Branch {
 #[derive(Default)]
 struct Transaction {
     branches: Vec<Branch>,
-    /// Empty unless it is marked.
+    /// Empty unless it is one-sync.
     context: Vec<u8>,
     /// The last branch commits without a vote, after the others' votes and before their commits.
     is_one_phase: bool,
@@ -138,7 +138,7 @@ impl Store {
 
 impl Fleet {
     fn start_transaction(&mut self) {
-        let (is_marked, is_one_phase) =
+        let (has_participant_list, is_one_phase) =
             *[(true, false), (true, false), (false, false), (false, false), (false, true)]
                 .choose(&mut self.random)
                 .unwrap();
@@ -146,7 +146,7 @@ impl Fleet {
         let branches = Vec::from_iter((0..branch_count).map(|index| Branch {
             store_index: self.random.random_range(0..STORE_COUNT),
             xid: Xid {
-                format_id: if is_marked { FORMAT_ID } else { FOREIGN_FORMAT_ID },
+                format_id: if has_participant_list { FORMAT_ID } else { FOREIGN_FORMAT_ID },
                 global_transaction_id: self.transactions.len().to_be_bytes().into(),
                 branch_qualifier: vec![index],
             },
@@ -157,7 +157,7 @@ impl Fleet {
             incarnation: 1,
             synced_position: self.stores[branch.store_index].log.len() as u64,
         });
-        let context = if is_marked { encode_participant_list(voters) } else { Vec::new() };
+        let context = if has_participant_list { encode_participant_list(voters) } else { Vec::new() };
         self.running_indexes.push(self.transactions.len());
         self.transactions.push(Transaction { branches, context, is_one_phase, ..Transaction::default() });
     }
@@ -167,7 +167,7 @@ impl Fleet {
         let (transaction, random, time) = (&mut self.transactions[index], &mut self.random, self.time);
         let get_state = |branch: &Branch| self.stores[branch.store_index].states.get(&branch.xid).cloned();
         let states = Vec::from_iter(transaction.branches.iter().map(get_state));
-        let is_marked = !transaction.context.is_empty();
+        let has_participant_list = !transaction.context.is_empty();
         let is_decided = |state: &Option<Action>| {
             matches!(state, Some(Action::Finish(Outcome::Committed | Outcome::RolledBack)))
         };
@@ -186,7 +186,7 @@ impl Fleet {
                 transaction.decision = Some(Decision::Rollback);
             } else if states[..voter_count].iter().all(Option::is_some) && random.random_bool(0.3) {
                 transaction.decision = Some(Decision::Commit);
-                transaction.report_time = is_marked.then_some(time);
+                transaction.report_time = has_participant_list.then_some(time);
             }
         }
         let has_ended = states.iter().all(|state| matches!(state, Some(Action::Finish(_))))
@@ -211,7 +211,7 @@ impl Fleet {
             Decision::Rollback => Outcome::RolledBack,
         };
         let action = match (&states[branch_index], transaction.decision) {
-            _ if has_ended && is_marked => {
+            _ if has_ended && has_participant_list => {
                 for branch in &transaction.branches {
                     append_record(branch, branch.xid.to_transaction_xid(), None);
                 }
@@ -229,7 +229,7 @@ impl Fleet {
             }
             (None | Some(Action::Prepare(_)), Some(decision)) => Action::Finish(outcome(decision)),
             // A foreign manager may release an outcome that another store has not received.
-            (Some(Action::Finish(_)), Some(_)) if !is_marked && random.random_bool(0.1) => {
+            (Some(Action::Finish(_)), Some(_)) if !has_participant_list && random.random_bool(0.1) => {
                 let is_only_branch =
                     |other: &Branch| other.store_index != branch.store_index || other.xid == branch.xid;
                 if transaction.branches.iter().all(is_only_branch) {
@@ -240,7 +240,7 @@ impl Fleet {
             _ => return has_ended,
         };
         append_record(branch, branch.xid.clone(), Some(action));
-        if !is_marked && states[branch_index].is_none() && transaction.decision.is_none() {
+        if !has_participant_list && states[branch_index].is_none() && transaction.decision.is_none() {
             let old_xid = Xid { format_id: FORMAT_ID, ..branch.xid.clone() };
             append_record(branch, old_xid, Some(Action::Finish(Outcome::Renamed)));
         }

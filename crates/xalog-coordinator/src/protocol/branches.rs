@@ -24,7 +24,7 @@ use crate::{
     },
     one_sync::excludes_vote,
     protocol::key_order::KeyOrder,
-    scheduling::admission::Admission,
+    scheduling::flow_control::FlowControl,
     store::{Store, Stream},
 };
 
@@ -96,7 +96,7 @@ pub(crate) struct BranchSet {
     /// The transaction is committed or left undecided, so dropping this value must not end it.
     pub keeps_entry: bool,
     /// The transaction is committed once every vote is durable. Cleared when that has become impossible.
-    pub is_marked: bool,
+    pub has_participant_list: bool,
     /// Then no branch votes read-only, which would release its locks before the decision. A snapshot or a restore
     /// could have a later transaction that overwrites what was read, and lack this one.
     pub has_writes: bool,
@@ -106,7 +106,7 @@ pub(crate) struct BranchSet {
     pub resultless_node_index: Option<usize>,
     /// Keeps `run_with_retries` from starting another attempt, in whichever task this one goes on.
     pub commit_record: Option<CommitRecord>,
-    pub admission: Admission,
+    pub flow_control: FlowControl,
     /// Tagged with their handle indexes. Every round trip reuses it.
     pub responses: ResponseSet,
 }
@@ -115,11 +115,11 @@ impl Drop for BranchSet {
     fn drop(&mut self) {
         let shared = self.coordinator.get_shared();
         if self.keeps_entry {
-            return self.admission.release_keys(shared);
+            return self.flow_control.release_keys(shared);
         }
         if self.may_be_committed() {
             self.abandon_votes();
-            return self.admission.release_keys(shared);
+            return self.flow_control.release_keys(shared);
         }
         if let Some(commit_record) = self.commit_record.take() {
             commit_record.record_rollback();
@@ -132,7 +132,7 @@ impl Drop for BranchSet {
             self.send_decision(Decision::Rollback);
         }
         let shared = self.coordinator.get_shared();
-        self.admission.release_keys(shared);
+        self.flow_control.release_keys(shared);
         shared.table.lock_shard(self.id).finish_transaction(self.id);
     }
 }
@@ -155,7 +155,7 @@ impl BranchSet {
     pub fn get_outcome_timeout(&self) -> Duration {
         let options = &self.coordinator.get_shared().options;
         let retried_timeout = options.retry_timeout.max(options.request_timeout);
-        options.delivery_timeout.max(retried_timeout * u32::from(self.admission.is_retried()))
+        options.delivery_timeout.max(retried_timeout * u32::from(self.flow_control.is_retried()))
     }
 
     fn send_request(&mut self, handle_index: usize, request: &Request) {
@@ -187,7 +187,7 @@ impl BranchSet {
         self.responses.discard_responses();
         let xid = self.coordinator.get_id().encode_xid(self.id);
         let request = match decision {
-            Decision::Commit if !self.is_marked => build_conditional_commit(xid),
+            Decision::Commit if !self.has_participant_list => build_conditional_commit(xid),
             _ => build_decision_request(decision, xid),
         };
         for handle_index in 0..self.handles.len() {
@@ -196,7 +196,7 @@ impl BranchSet {
             }
         }
         // The next transaction's requests follow the decision, so they need not wait for its response.
-        self.admission.release_keys(self.coordinator.get_shared());
+        self.flow_control.release_keys(self.coordinator.get_shared());
     }
 
     /// For the first transactions of an epoch on that node.
@@ -232,7 +232,7 @@ impl BranchSet {
                     // Boxed because it is rare, and would enlarge every transaction's future.
                     None => {
                         let handshake = Box::pin(self.wait_for_voter(node_index));
-                        Box::pin(self.admission.wait_for_handshake(&self.handles, node_index, handshake))
+                        Box::pin(self.flow_control.wait_for_handshake(&self.handles, node_index, handshake))
                             .await?
                     }
                 };
@@ -263,13 +263,13 @@ impl BranchSet {
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
         let key_uses =
             shared.key_queues.list_key_uses(stores.zip(branches.iter().map(|branch| &branch.operations[..])));
-        self.admission
+        self.flow_control
             .wait_for_admission(shared, &self.handles, key_uses, options.priority, options.attempt)
             .await
     }
 
     fn build_context(&self) -> Vec<u8> {
-        if self.is_marked {
+        if self.has_participant_list {
             return encode_participant_list(self.list_voters());
         }
         encode_context((0..self.handles.len()).map(|index| self.get_store(index).key))
@@ -285,10 +285,10 @@ impl BranchSet {
         let is_first_call = self.handles.is_empty();
         self.has_writes |= contains_write(&branches);
         let handle_indexes = self.add_participants(&branches).await?;
-        self.admission.check_nodes(self.coordinator.get_shared(), &self.handles)?;
+        self.flow_control.check_nodes(self.coordinator.get_shared(), &self.handles)?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
         if is_first_call && options.lock_policy.is_none() {
-            if self.admission.is_retried()
+            if self.flow_control.is_retried()
                 && let Some(stages) = self.plan_stages(options.silent_node_index)
             {
                 return Box::pin(self.execute_in_stages(stages, branches, completion, options)).await;
@@ -414,13 +414,13 @@ impl BranchSet {
             }
         };
         let requests = (0..handle_count).map(send_prepare).collect();
-        self.admission.release_shared_keys(self.coordinator.get_shared());
+        self.flow_control.release_shared_keys(self.coordinator.get_shared());
         self.collect_responses(requests, &mut []).await
     }
 
     /// Returns at the first failure, so that the other branches give up their locks at once. Any error but
-    /// `OutcomeUnknown` promises a rollback, so a started branch's failure is ignored once a marked transaction proves
-    /// committed.
+    /// `OutcomeUnknown` promises a rollback, so a started branch's failure is ignored once a one-sync transaction
+    /// proves committed.
     async fn collect_responses(
         &mut self,
         mut requests: PendingRequests,
@@ -436,7 +436,7 @@ impl BranchSet {
                 // The client wakes the requests of a stream that becomes unresponsive.
                 if !is_committed {
                     let awaited_indexes = requests.iter().map(|request| request.handle_index);
-                    self.admission.check_awaited_nodes(
+                    self.flow_control.check_awaited_nodes(
                         self.coordinator.get_shared(),
                         &self.handles,
                         awaited_indexes,
@@ -488,7 +488,7 @@ impl BranchSet {
                         is_committed = Box::pin(self.withdraw_votes(&mut error)).await? == Decision::Commit;
                     }
                     if !is_committed {
-                        self.is_marked = false;
+                        self.has_participant_list = false;
                         if state == Some(BranchState::RolledBack) {
                             self.handles[request.handle_index].status = BranchStatus::Finished;
                         }

@@ -15,7 +15,7 @@ use crate::{
     decision_log::Record,
     messages::{Acknowledgement, build_decision_request},
     protocol::branches::BranchSet,
-    recovery::resolution::Resolution,
+    recovery::resolution::ResolutionTask,
     table::{Participant, Phase, Progress},
     tuning::OUTCOME_QUERY_INTERVAL,
 };
@@ -127,20 +127,20 @@ impl PreparedTransaction {
         self.decide_commit().await
     }
 
-    /// An unmarked commit is then durable and not sent. It must not be reported before its delivery, because the
+    /// A two-phase commit is then durable and not sent. It must not be reported before its delivery, because the
     /// decision log has its only copy.
     pub(crate) async fn decide_commit(self) -> Result<DecidedTransaction, TransactionError> {
         let mut branch_set = self.0;
-        if !branch_set.is_marked && !branch_set.coordinator.get_shared().can_log_commits() {
+        if !branch_set.has_participant_list && !branch_set.coordinator.get_shared().can_log_commits() {
             return Err(TransactionError::Closed);
         }
         if branch_set.handles.iter().all(|handle| handle.status == BranchStatus::Finished) {
-            branch_set.is_marked = false;
+            branch_set.has_participant_list = false;
             return Ok(CommitDelivery { branch_set, is_undelivered: false, is_sent: false }.into());
         }
         branch_set.keeps_entry = true;
         let mut decided = CommitDelivery { branch_set, is_undelivered: true, is_sent: false };
-        if decided.branch_set.is_marked {
+        if decided.branch_set.has_participant_list {
             decided.send_commits();
             decided.append_commit();
             return Ok(decided.into());
@@ -197,7 +197,7 @@ impl DecidedTransaction {
         }
     }
 
-    /// Returns after the last acknowledgement or `delivery_timeout`. An unmarked transaction waits up to
+    /// Returns after the last acknowledgement or `delivery_timeout`. A two-phase transaction waits up to
     /// `request_timeout` for the first one, and fails with `OutcomeUnknown` without it.
     pub async fn deliver(mut self) -> Result<Delivery, TransactionError> {
         match self.0.take().expect("only deliver and drop take the delivery") {
@@ -250,7 +250,7 @@ impl CommitDelivery {
         let shared = coordinator.get_shared();
         // Appended under the shard's lock: compaction must find the entry of every appended record.
         let mut shard = shared.table.lock_shard(*id);
-        let log_sequence = if self.branch_set.is_marked {
+        let log_sequence = if self.branch_set.has_participant_list {
             shard.deferred_records.push(record);
             0
         } else {
@@ -276,19 +276,22 @@ impl CommitDelivery {
         if let Some(entry) = shard.entries.get_mut(&id) {
             entry.waiter = Some(sender);
             // A store's queue sends commits without a condition, so one participant must have accepted the commit.
-            if self.branch_set.is_marked || entry.list_pending_stores().count() < writer_count {
+            if self.branch_set.has_participant_list || entry.list_pending_stores().count() < writer_count {
                 entry.list_pending_stores().for_each(|store| shared.stores.enqueue_transaction(store, id));
             } else {
-                shared.queue_resolution(id, Resolution::LoggedCommit(entry.list_pending_stores().collect()));
+                shared.queue_resolution(
+                    id,
+                    ResolutionTask::LoggedCommit(entry.list_pending_stores().collect()),
+                );
             }
         }
         receiver
     }
 
-    /// The result while no participant has acknowledged the commit. An unmarked one then exists only in the
+    /// The result while no participant has acknowledged the commit. A two-phase one then exists only in the
     /// decision log, and recovery with an older copy of that would roll it back.
     fn report_unacknowledged(&self) -> Result<Delivery, TransactionError> {
-        if self.branch_set.is_marked {
+        if self.branch_set.has_participant_list {
             return Ok(Delivery::Pending);
         }
         Err(TransactionError::OutcomeUnknown(format!(
@@ -349,7 +352,8 @@ impl CommitDelivery {
                 .get(&id)
                 .map_or(0, |entry| entry.list_pending_stores().count())
         };
-        while !is_delivered && !self.branch_set.is_marked && count_pending_stores() >= writer_count {
+        while !is_delivered && !self.branch_set.has_participant_list && count_pending_stores() >= writer_count
+        {
             if shared.is_closed() || start_time.elapsed() >= shared.options.request_timeout {
                 return self.report_unacknowledged();
             }

@@ -3,7 +3,7 @@
 pub mod branches;
 pub mod decision;
 pub mod key_order;
-pub mod marked;
 pub mod one_sync;
+pub mod one_sync_commit;
 pub mod stages;
 pub mod transaction;

@@ -1,4 +1,4 @@
-//! The protocol of marked transactions, which are committed once every vote is durable.
+//! The protocol of one-sync transactions, which are committed once every vote is durable.
 //!
 //! It needs no decision log and keeps no state, so the owner, its recovery, other processes and the
 //! simulation all run this code. `model/one_sync.pml` checks its rules.
@@ -18,13 +18,13 @@ use xalog_proto::{
 use crate::{
     Decision, StoreKey,
     id::{ONE_SYNC_FORMAT_IDS, decode_participant_list},
-    inquiry::{Answer, CommitRule, Evidence, MissingAnswer, collect_decision, weigh_evidence},
     messages::{Acknowledgement, add_expected_vote, build_decision_request},
+    participant_states::{Answer, CommitRule, Evidence, MissingAnswer, collect_decision, weigh_evidence},
     tuning::ROLLBACK_RETRY_DELAY,
 };
 pub use crate::{
     id::{OrderedId, Voter, encode_participant_list},
-    inquiry::Undecided,
+    participant_states::Undecided,
 };
 
 pub type ResponseResult = Result<Response, ClientError>;
@@ -76,14 +76,14 @@ pub fn excludes_vote(error: &ClientError) -> bool {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct MarkedTransaction {
+pub struct OneSyncTransaction {
     pub xid: Xid,
     pub voters: Vec<Voter>,
     /// Any application can vote under any XID, so every request names the vote that `voters` are from.
     expected_vote: ExpectedVote,
 }
 
-impl MarkedTransaction {
+impl OneSyncTransaction {
     /// For the process that has started the transaction.
     pub fn create_as_owner(xid: Xid, voters: Vec<Voter>) -> Self {
         Self { xid, voters, expected_vote: ExpectedVote { is_own: true, ..Default::default() } }
@@ -95,7 +95,7 @@ impl MarkedTransaction {
         self
     }
 
-    /// Returns `None` unless the branch belongs to a marked transaction.
+    /// Returns `None` unless the branch belongs to a one-sync transaction.
     pub fn from_branch(xid: &Xid, coordinator_context: &[u8]) -> Option<Self> {
         let voters = decode_participant_list(coordinator_context)
             .filter(|_| ONE_SYNC_FORMAT_IDS.contains(&xid.format_id))?;

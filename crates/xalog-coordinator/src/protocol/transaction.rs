@@ -16,7 +16,7 @@ use crate::{
         branches::{BranchSet, ExecuteOptions, contains_write},
         decision::roll_back_branches,
     },
-    scheduling::admission::{Admission, FailurePolicy},
+    scheduling::flow_control::{FailurePolicy, FlowControl},
     tuning::OUTCOME_QUERY_INTERVAL,
 };
 
@@ -46,13 +46,13 @@ impl Transaction {
             id,
             handles: Default::default(),
             keeps_entry: false,
-            is_marked: false,
+            has_participant_list: false,
             has_writes: false,
             vote_request_count: 0,
             is_one_phase_commit_sent: false,
             resultless_node_index: None,
             commit_record: Some(CommitRecord::begin()),
-            admission: Admission::new(id, failure_policy),
+            flow_control: FlowControl::new(id, failure_policy),
             responses: Default::default(),
         };
         Self {
@@ -177,15 +177,16 @@ impl Transaction {
         if !branch_set.coordinator.get_shared().can_log_commits() {
             return Err(TransactionError::Closed);
         }
-        branch_set.is_marked = branch_set.can_be_marked(&branches);
+        branch_set.has_participant_list = branch_set.can_commit_in_one_sync(&branches);
         let results = match branches.is_empty() {
             true => branch_set.prepare_branches().await.map(|()| Vec::new())?,
             false => self.collect_votes(&mut branch_set, branches).await?,
         };
         branch_set.clear_rollback_refusals();
-        let (resultless_node_index, is_marked) = (branch_set.resultless_node_index, branch_set.is_marked);
+        let (resultless_node_index, has_participant_list) =
+            (branch_set.resultless_node_index, branch_set.has_participant_list);
         let mut decided = PreparedTransaction::new(branch_set).decide_commit().await?;
-        if !is_marked {
+        if !has_participant_list {
             // Boxed because it is rare, and would enlarge every transaction's future.
             decided = Box::pin(decided.deliver_early()).await?;
         }

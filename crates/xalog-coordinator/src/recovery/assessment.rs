@@ -11,7 +11,7 @@ use xalog_proto::{
 use crate::{
     Decision, StoreKey,
     id::{LEGACY_FORMAT_ID, ONE_SYNC_FORMAT_IDS, Voter, decode_context, decode_participant_list},
-    inquiry::{Answer, CommitRule, Evidence, Verdict, weigh_evidence},
+    participant_states::{Answer, CommitRule, Evidence, Resolution, weigh_evidence},
 };
 
 const OPERATOR_COMMIT_REASON: &str = "an operator has committed a branch, and none is rolled back";
@@ -83,7 +83,7 @@ struct TransactionDescription {
     is_reused: bool,
     /// Empty unless xalog's coordinator has listed them.
     participants: Vec<StoreKey>,
-    /// Empty unless the transaction is marked.
+    /// Empty unless the transaction is one-sync.
     voters: Vec<Voter>,
     /// The timelines that had started before every vote that is in doubt.
     earlier_timeline_ids: Vec<u64>,
@@ -321,14 +321,14 @@ fn describe_owner_conflict(format_id: i32, answers: &[StoreAnswer<'_>]) -> Optio
     })
 }
 
-/// Whether `answer` is a cause of `verdict`.
-fn explains_verdict(answer: Option<Answer>, verdict: Verdict) -> bool {
-    let Some(answer) = answer else { return verdict == Verdict::Unanswered };
-    match (verdict, answer.evidence) {
-        (Verdict::Proven(Decision::Commit), evidence) => evidence == Evidence::Committed,
-        (Verdict::Proven(_), Evidence::RolledBack | Evidence::Released)
-        | (Verdict::Implied(_), Evidence::NotVoted) => !answer.may_have_lost_records,
-        _ => verdict.get_decision().is_none() && answer.may_hide_decision(),
+/// Whether `answer` is a cause of `resolution`.
+fn explains_resolution(answer: Option<Answer>, resolution: Resolution) -> bool {
+    let Some(answer) = answer else { return resolution == Resolution::Unanswered };
+    match (resolution, answer.evidence) {
+        (Resolution::Proven(Decision::Commit), evidence) => evidence == Evidence::Committed,
+        (Resolution::Proven(_), Evidence::RolledBack | Evidence::Released)
+        | (Resolution::Implied(_), Evidence::NotVoted) => !answer.may_have_lost_records,
+        _ => resolution.get_decision().is_none() && answer.may_hide_decision(),
     }
 }
 
@@ -377,7 +377,7 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
 
     let commit_rule =
         if description.voters.is_empty() { CommitRule::UnreadLog } else { CommitRule::AllVotes };
-    let mut verdict =
+    let mut resolution =
         weigh_evidence(commit_rule, &Vec::from_iter(described_answers.iter().map(|(answer, _)| *answer)));
     // Without a list of participants, a store that shows one branch may have had another. With one, the branch may
     // be a late duplicate.
@@ -385,37 +385,37 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         (description.participants.is_empty() && (response.is_released || response.is_expired))
             || (description.may_use_store(response) && description.may_exceed_retention(response))
     };
-    if matches!(verdict, Verdict::PresumedAbort | Verdict::Heuristic(Decision::Rollback))
+    if matches!(resolution, Resolution::PresumedAbort | Resolution::Heuristic(Decision::Rollback))
         && description.is_in_doubt
         && let Some((name, _)) = answers.iter().find(|(_, response)| response.is_some_and(may_hide_commit))
     {
         described_answers
             .push((Some(Answer::LOST), format!("{name} may have discarded the outcome of another branch")));
-        verdict = Verdict::Unprovable;
+        resolution = Resolution::Unprovable;
     }
     // The rollback may be the manager's own, under another certificate, which would outrank the operator.
     let has_foreign_rollback = |response| {
         list_started_branches(response).any(|branch| description.is_foreign_rollback(branch, &votes))
     };
-    if verdict == Verdict::Heuristic(Decision::Commit)
+    if resolution == Resolution::Heuristic(Decision::Commit)
         && let Some((name, _)) =
             answers.iter().find(|(_, response)| response.is_some_and(has_foreign_rollback))
     {
         described_answers
             .push((Some(Answer::LOST), format!("{name} has rolled back a branch of another application")));
-        verdict = Verdict::Unprovable;
+        resolution = Resolution::Unprovable;
     }
     if let Some(text) = describe_owner_conflict(xid.format_id, answers) {
         described_answers.push((Some(Answer::LOST), text));
-        verdict = Verdict::Unprovable;
+        resolution = Resolution::Unprovable;
     }
-    let causes = described_answers.iter().filter(|(answer, _)| explains_verdict(*answer, verdict));
-    let reason = match verdict {
-        Verdict::Implied(Decision::Commit) => {
+    let causes = described_answers.iter().filter(|(answer, _)| explains_resolution(*answer, resolution));
+    let reason = match resolution {
+        Resolution::Implied(Decision::Commit) => {
             "every participant of this one-sync transaction has voted".into()
         }
-        Verdict::Heuristic(Decision::Commit) => OPERATOR_COMMIT_REASON.into(),
-        Verdict::Heuristic(_) | Verdict::PresumedAbort => NO_COMMIT_REASON.into(),
+        Resolution::Heuristic(Decision::Commit) => OPERATOR_COMMIT_REASON.into(),
+        Resolution::Heuristic(_) | Resolution::PresumedAbort => NO_COMMIT_REASON.into(),
         _ => causes.map(|(_, text)| &text[..]).collect::<Vec<_>>().join("; "),
     };
 
@@ -434,12 +434,12 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         described_answers.iter().any(|(answer, _)| answer.is_some_and(|answer| answer.evidence == evidence))
     };
     Assessment {
-        decision: verdict.get_decision(),
-        is_proven: matches!(verdict, Verdict::Proven(_)),
-        is_presumed_abort: verdict == Verdict::PresumedAbort,
-        is_split: verdict.get_decision().is_some_and(has_branch_against),
+        decision: resolution.get_decision(),
+        is_proven: matches!(resolution, Resolution::Proven(_)),
+        is_presumed_abort: resolution == Resolution::PresumedAbort,
+        is_split: resolution.get_decision().is_some_and(has_branch_against),
         reason,
-        is_heuristic: matches!(verdict, Verdict::Heuristic(_)),
+        is_heuristic: matches!(resolution, Resolution::Heuristic(_)),
         heuristic_decisions: [Decision::Commit, Decision::Rollback]
             .into_iter()
             .filter(has_operator_decided)
@@ -512,7 +512,7 @@ mod tests {
             (FORMAT_ID, encode_participant_list(voters.into_iter())),
             (xalog_proto::ORDERED_FORMAT_ID, encode_participant_list(voters.into_iter())),
         ];
-        // The third store is no participant. Results are for a foreign, an unmarked and a marked transaction.
+        // The third store is no participant. Results are for a foreign, a two-phase and a one-sync transaction.
         // "?" marks a decision that is not proven, and "!" a split.
         let cases = [
             (["prepared", "committed", "down"], ["commit", "commit", "commit"]),
@@ -544,7 +544,7 @@ mod tests {
             (["committed", "rolled_back heuristic", ""], ["commit!", "commit!", "commit!"]),
             (["released", "released", "released"], ["", "", ""]),
         ];
-        for (stores, [foreign, unmarked, marked]) in cases {
+        for (stores, [foreign, two_phase, one_sync]) in cases {
             let results = managers.clone().map(|(format_id, context)| {
                 let responses = [0, 1, 2].map(|index| build_response(index, stores[index], &context));
                 let answers = responses.each_ref().map(|response| ("node", response.as_ref()));
@@ -554,7 +554,7 @@ mod tests {
                 };
                 format!("{decision}{}{}", if is_proven { "" } else { "?" }, if is_split { "!" } else { "" })
             });
-            assert_eq!(results, [foreign, unmarked, marked, marked], "{stores:?}");
+            assert_eq!(results, [foreign, two_phase, one_sync, one_sync], "{stores:?}");
         }
     }
 

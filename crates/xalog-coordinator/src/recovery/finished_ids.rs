@@ -11,8 +11,8 @@ use crate::{
     Decision, StoreKey,
     decision_log::Record,
     id::TransactionId,
-    inquiry::{Answer, Evidence, Undecided},
-    shared::Shared,
+    participant_states::{Answer, Evidence, Undecided},
+    shared::CoordinatorState,
     table::{Phase, TransactionTable},
 };
 
@@ -56,7 +56,7 @@ impl FinishedIds {
     }
 }
 
-impl Shared {
+impl CoordinatorState {
     /// Returns whether a durable record covers every transaction that has finished before this call. Nothing may be
     /// released otherwise. `logged_ids` is the previous durable record.
     pub(super) async fn log_finished_ids(&self, logged_ids: &mut Option<FinishedIds>) -> bool {

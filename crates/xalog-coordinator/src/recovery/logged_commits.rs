@@ -11,20 +11,20 @@ use xalog_proto::{BranchState, ErrorCode, Response};
 use crate::{
     Decision, StoreKey,
     id::{TransactionId, decode_participant_list},
-    inquiry::{Answer, CommitRule, Evidence, Undecided, weigh_evidence},
     messages::build_conditional_commit,
     one_sync::{ResponseResult, call_store, extract_answer},
-    shared::Shared,
+    participant_states::{Answer, CommitRule, Evidence, Undecided, weigh_evidence},
+    shared::CoordinatorState,
     table::Phase,
 };
 
-/// No resolver rolls back a marked transaction that has every vote.
-fn shows_marked_vote(result: &ResponseResult) -> bool {
+/// No resolver rolls back a one-sync transaction that has every vote.
+fn shows_one_sync_vote(result: &ResponseResult) -> bool {
     let Ok(Response::GetBranch(branch)) = result else { return false };
     branch.in_doubt.as_ref().is_some_and(|vote| decode_participant_list(&vote.coordinator_context).is_some())
 }
 
-impl Shared {
+impl CoordinatorState {
     /// A branch in doubt waits at most `delivery_timeout` for the other answers, so that a node that is down keeps
     /// no committed keys locked on the others. `deadline` is the end of that wait, once it has begun.
     pub(super) async fn check_logged_commit(
@@ -49,7 +49,7 @@ impl Shared {
             };
             let Ok(next_result) = next_result else { return self.commit_unless_fenced(id, stores).await };
             let Some((store, result)) = next_result else { break };
-            if shows_marked_vote(&result) {
+            if shows_one_sync_vote(&result) {
                 return Ok(Decision::Commit);
             }
             let Some(answer) = Answer::from_branch_result(result) else {

@@ -25,15 +25,15 @@ use crate::{
     decision_log::Record,
     id::{TransactionId, decode_context},
     messages::{Acknowledgement, add_expected_vote, build_decision_request},
-    one_sync::MarkedTransaction,
-    recovery::{release::ReleasedRanges, report::UnresolvedTransaction, resolution::Resolution},
-    shared::Shared,
+    one_sync::OneSyncTransaction,
+    recovery::{release::ReleasedRanges, report::UnresolvedTransaction, resolution::ResolutionTask},
+    shared::CoordinatorState,
     store::Store,
     table::{Entry, Participant, Phase, Progress},
     tuning::{PERIODIC_PAGE_INTERVAL, PERIODIC_PAGE_SIZE, RECOVERY_RETRY_DELAY, SCAN_PAGE_SIZE},
 };
 
-impl Shared {
+impl CoordinatorState {
     /// Queues a `decision` that the participants' answers have proved. The caller holds the lock of `entry`.
     pub fn start_delivery(&self, id: TransactionId, entry: &mut Entry, decision: Decision) {
         entry.participants.retain(|participant| !self.stores.retired_keys.contains(&participant.store));
@@ -64,7 +64,7 @@ impl Shared {
 }
 
 pub(crate) struct RecoveryWorker<'a> {
-    shared: &'a Shared,
+    shared: &'a CoordinatorState,
     store: &'a Store,
     /// Contrary heuristic decisions, checked again at each scan until the operator forgets them.
     conflicting_ids: Vec<TransactionId>,
@@ -75,7 +75,7 @@ pub(crate) struct RecoveryWorker<'a> {
 }
 
 impl<'a> RecoveryWorker<'a> {
-    pub fn new(shared: &'a Shared, store: &'a Store) -> Self {
+    pub fn new(shared: &'a CoordinatorState, store: &'a Store) -> Self {
         let (conflicting_ids, released_ranges) = Default::default();
         Self {
             shared,
@@ -220,14 +220,14 @@ impl<'a> RecoveryWorker<'a> {
     }
 
     /// Returns `None` if `context` is malformed.
-    fn create_resolution(&self, id: TransactionId, context: &[u8], owner: &[u8]) -> Option<Resolution> {
+    fn create_resolution(&self, id: TransactionId, context: &[u8], owner: &[u8]) -> Option<ResolutionTask> {
         let (shared, own_key) = (self.shared, self.store.key);
-        if let Some(transaction) = MarkedTransaction::from_branch(&shared.id.encode_xid(id), context) {
-            return Some(Resolution::Marked(transaction.with_owner(owner.into())));
+        if let Some(transaction) = OneSyncTransaction::from_branch(&shared.id.encode_xid(id), context) {
+            return Some(ResolutionTask::OneSync(transaction.with_owner(owner.into())));
         }
         let mut siblings = decode_context(context)?;
         siblings.retain(|key| *key != own_key && !shared.stores.retired_keys.contains(key));
-        Some(Resolution::Unmarked([&[own_key], &siblings[..]].concat()))
+        Some(ResolutionTask::TwoPhase([&[own_key], &siblings[..]].concat()))
     }
 
     /// The phase of `id`, if it needs a request to this store.

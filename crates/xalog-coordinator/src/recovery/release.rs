@@ -22,7 +22,7 @@ use crate::{
     epochs::get_epoch_range,
     id::TransactionId,
     recovery::scan_order::ScanOrder,
-    shared::Shared,
+    shared::CoordinatorState,
     store::Store,
     table::Phase,
     tuning::{
@@ -55,7 +55,7 @@ pub(crate) struct ReleasableRanges {
 impl Store {
     fn send_release(
         &self,
-        shared: &Shared,
+        shared: &CoordinatorState,
         range: &Range<TransactionId>,
         stream_number: Option<u64>,
     ) -> ResponseFuture<ReleaseOutcomesResponse> {
@@ -77,7 +77,7 @@ impl Store {
 /// For each store, the ranges of recorded epochs below `end` that contain none of its unfinished transactions.
 /// `filter_ranges` may remove some.
 fn list_releasable_ranges(
-    shared: &Shared,
+    shared: &CoordinatorState,
     end: TransactionId,
     filter_ranges: impl Fn(&mut Vec<Range<TransactionId>>),
 ) -> Vec<(Arc<Store>, ReleasableRanges)> {
@@ -115,12 +115,12 @@ fn list_releasable_ranges(
     shared.stores.list_stores().into_iter().filter(|store| store.is_connected()).map(add_ranges).collect()
 }
 
-fn request_missing_scans(shared: &Shared) -> bool {
+fn request_missing_scans(shared: &CoordinatorState) -> bool {
     ScanOrder::from_stores(shared).is_some_and(|order| order.request_missing_scans())
 }
 
 /// Does not wait for the timer. This also ends the active branches that earlier processes left.
-pub(crate) async fn release_earlier_epochs(shared: &Shared) {
+pub(crate) async fn release_earlier_epochs(shared: &CoordinatorState) {
     let end = TransactionId { epoch: shared.table.epoch, sequence: 0 };
     while request_missing_scans(shared) || shared.stores.queued_count.load(Ordering::SeqCst) > 0 {
         tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
@@ -135,7 +135,7 @@ pub(crate) async fn release_earlier_epochs(shared: &Shared) {
 }
 
 /// Stays one interval behind the newest ID, so that only slow transactions split a range.
-pub(crate) async fn run_release_timer(shared: Arc<Shared>, interval: Duration) {
+pub(crate) async fn run_release_timer(shared: Arc<CoordinatorState>, interval: Duration) {
     let mut recent_ends = VecDeque::new();
     let (mut released_sequence, mut skipped_count) = (0, 0);
     let mut logged_ids = None;
@@ -189,7 +189,7 @@ impl ReleasedRanges {
     /// Sends those of `ranges` that the store has not acknowledged yet.
     pub async fn release_outcomes(
         &mut self,
-        shared: &Shared,
+        shared: &CoordinatorState,
         store: &Store,
         ReleasableRanges { ranges, stream_number }: ReleasableRanges,
     ) -> Result<(), ClientError> {

@@ -11,7 +11,7 @@ use xalog_proto::{BranchState, Xid};
 
 use crate::{
     Coordinator, Decision, OutcomeConflict, StoreKey, id::TransactionId,
-    recovery::release::release_earlier_epochs, shared::Shared, store::Store, table::Phase,
+    recovery::release::release_earlier_epochs, shared::CoordinatorState, store::Store, table::Phase,
     tuning::RECOVERY_POLL_INTERVAL,
 };
 
@@ -59,7 +59,7 @@ pub struct UnreachableNode {
     pub reason: String,
 }
 
-impl Shared {
+impl CoordinatorState {
     /// Logs a conflict once, and keeps it for the transaction's caller and for the report.
     pub(crate) fn report_conflict(
         &self,

@@ -9,35 +9,35 @@ use xalog_proto::{ExpectedVote, GetBranchRequest, Request, RollbackCondition, Ro
 use crate::{
     Decision, StoreKey,
     id::{TransactionId, decode_participant_list},
-    inquiry::{Answer, CommitRule, Evidence, MissingAnswer, Undecided, collect_decision},
     messages::add_expected_vote,
-    one_sync::{MarkedTransaction, ResponseResult, call_store, extract_answer},
-    shared::Shared,
+    one_sync::{OneSyncTransaction, ResponseResult, call_store, extract_answer},
+    participant_states::{Answer, CommitRule, Evidence, MissingAnswer, Undecided, collect_decision},
+    shared::CoordinatorState,
     table::{Entry, Participant, Phase, Progress},
     tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
 };
 
-pub(crate) enum Resolution {
-    Marked(MarkedTransaction),
+pub(crate) enum ResolutionTask {
+    OneSync(OneSyncTransaction),
     /// Of an earlier epoch, with its participants.
-    Unmarked(Vec<StoreKey>),
+    TwoPhase(Vec<StoreKey>),
     /// Without an acknowledgement in this epoch. Its entry stays in `Phase::Committing`, so that compaction keeps the record.
     LoggedCommit(Vec<StoreKey>),
     /// Of a vote that is not the one of its XID's entry.
-    Separate(ExpectedVote, Box<Resolution>),
+    Separate(ExpectedVote, Box<ResolutionTask>),
 }
 
-impl Resolution {
+impl ResolutionTask {
     pub(super) fn list_stores(&self) -> Vec<StoreKey> {
         match self {
-            Self::Marked(transaction) => transaction.list_stores(),
-            Self::Unmarked(stores) | Self::LoggedCommit(stores) => stores.clone(),
+            Self::OneSync(transaction) => transaction.list_stores(),
+            Self::TwoPhase(stores) | Self::LoggedCommit(stores) => stores.clone(),
             Self::Separate(_, resolution) => resolution.list_stores(),
         }
     }
 }
 
-/// The participants of an unmarked transaction need not have equal contexts.
+/// The participants of a two-phase transaction need not have equal contexts.
 pub(super) fn to_expected_vote(listed_vote: &ExpectedVote) -> ExpectedVote {
     match decode_participant_list(&listed_vote.coordinator_context) {
         Some(_) => listed_vote.clone(),
@@ -45,18 +45,18 @@ pub(super) fn to_expected_vote(listed_vote: &ExpectedVote) -> ExpectedVote {
     }
 }
 
-impl Shared {
+impl CoordinatorState {
     /// Returns the transaction's table entry. The caller holds the lock of its shard.
-    pub fn start_resolution(&self, id: TransactionId, resolution: Resolution) -> Entry {
+    pub fn start_resolution(&self, id: TransactionId, resolution: ResolutionTask) -> Entry {
         let stores = resolution.list_stores();
         self.register_participants(&stores);
         // A logged commit waits for no retired store.
         let is_done = |store| {
-            matches!(resolution, Resolution::LoggedCommit(_)) && self.stores.retired_keys.contains(store)
+            matches!(resolution, ResolutionTask::LoggedCommit(_)) && self.stores.retired_keys.contains(store)
         };
         let participants = stores.iter().map(|store| Participant::new(*store, is_done(store))).collect();
         let phase = match resolution {
-            Resolution::LoggedCommit(_) => Phase::Committing { log_sequence: 0 },
+            ResolutionTask::LoggedCommit(_) => Phase::Committing { log_sequence: 0 },
             _ => Phase::Resolving { is_unprovable: false },
         };
         self.queue_resolution(id, resolution);
@@ -71,7 +71,7 @@ impl Shared {
     }
 
     /// The caller holds the lock of the transaction's shard.
-    pub fn queue_resolution(&self, id: TransactionId, resolution: Resolution) {
+    pub fn queue_resolution(&self, id: TransactionId, resolution: ResolutionTask) {
         self.stores.queued_count.fetch_add(1, Ordering::SeqCst);
         // After `close`, the next epoch finds the branches.
         let _ = self.resolution_sender.send((id, resolution));
@@ -126,7 +126,7 @@ impl Shared {
         Some(Answer { may_have_lost_records: answer.may_have_lost_records, ..final_answer })
     }
 
-    pub(super) async fn find_unmarked_decision(
+    pub(super) async fn find_two_phase_decision(
         &self,
         id: TransactionId,
         stores: &[StoreKey],
@@ -156,20 +156,22 @@ impl Shared {
         self.stores.stores.read().get(&key).is_none_or(|store| !store.is_connected() || !store.is_available())
     }
 
-    async fn resolve_transaction(&self, id: TransactionId, resolution: Resolution) {
+    async fn resolve_transaction(&self, id: TransactionId, resolution: ResolutionTask) {
         let (mut backoff, mut is_queued, mut deadline) = (MIN_RESOLUTION_BACKOFF, true, None);
         loop {
             let mut result = match &resolution {
-                Resolution::Marked(transaction) => transaction.find_decision(self).await,
-                Resolution::Unmarked(stores) => {
-                    self.find_unmarked_decision(id, stores, &self.get_expected_vote(id)).await
+                ResolutionTask::OneSync(transaction) => transaction.find_decision(self).await,
+                ResolutionTask::TwoPhase(stores) => {
+                    self.find_two_phase_decision(id, stores, &self.get_expected_vote(id)).await
                 }
-                Resolution::LoggedCommit(stores) => self.check_logged_commit(id, stores, &mut deadline).await,
-                Resolution::Separate(vote, resolution) => {
+                ResolutionTask::LoggedCommit(stores) => {
+                    self.check_logged_commit(id, stores, &mut deadline).await
+                }
+                ResolutionTask::Separate(vote, resolution) => {
                     return self.resolve_separate_vote(id, vote, resolution).await;
                 }
             };
-            if !matches!(resolution, Resolution::LoggedCommit(_)) {
+            if !matches!(resolution, ResolutionTask::LoggedCommit(_)) {
                 result = self.check_releases(id, &resolution.list_stores(), result).await;
             }
             self.record_resolution(id, &result);
@@ -181,7 +183,7 @@ impl Shared {
                 (Ok(_) | Err(Undecided::Finished), _) => return,
                 (
                     Err(Undecided::Unanswered(stores)),
-                    Resolution::Unmarked(_) | Resolution::LoggedCommit(_),
+                    ResolutionTask::TwoPhase(_) | ResolutionTask::LoggedCommit(_),
                 ) => stores,
                 _ => Vec::new(),
             };
@@ -222,8 +224,8 @@ pub(crate) fn report_unprovable_transaction(xid: &xalog_proto::Xid) {
 }
 
 pub(crate) async fn run_resolutions(
-    shared: Arc<Shared>,
-    mut receiver: mpsc::UnboundedReceiver<(TransactionId, Resolution)>,
+    shared: Arc<CoordinatorState>,
+    mut receiver: mpsc::UnboundedReceiver<(TransactionId, ResolutionTask)>,
 ) {
     let resolutions = stream::poll_fn(|context| receiver.poll_recv(context));
     resolutions

@@ -1,4 +1,4 @@
-//! Finishes the marked transactions that their owners have left in doubt.
+//! Finishes the one-sync transactions that their owners have left in doubt.
 //!
 //! Nothing here depends on the owner being dead, so there is no failure detector: a branch's age
 //! decides. A resolver releases no outcome, forgets no heuristic decision and writes no file.
@@ -19,7 +19,7 @@ use crate::{
     CoordinatorId, CoordinatorOptions, Decision, OpenError, StoreKey,
     id::{ONE_SYNC_FORMAT_IDS, PARTICIPANT_LIST_VERSION},
     messages::{create_unexpected_response_error, send_probe},
-    one_sync::{MarkedTransaction, ResponseResult, Transport, Undecided, call_store},
+    one_sync::{OneSyncTransaction, ResponseResult, Transport, Undecided, call_store},
     recovery::resolution::report_unprovable_transaction,
     store::build_client_options,
     tuning::{MIN_SCAN_INTERVAL, SCANS_PER_TIMEOUT},
@@ -30,14 +30,14 @@ pub fn compute_resolver_group(stores: impl IntoIterator<Item = StoreKey>) -> u64
     stores.into_iter().map(|store| u64::from_be_bytes(store.0)).fold(0, u64::wrapping_add) | 1
 }
 
-/// Lists the marked transactions that have been prepared on `store` for `min_age`. Unless `resolver_group` is 0, the
+/// Lists the one-sync transactions that have been prepared on `store` for `min_age`. Unless `resolver_group` is 0, the
 /// store omits those that it has just listed for another resolver of that group.
-pub async fn list_marked_transactions(
+pub async fn list_one_sync_transactions(
     transport: &dyn Transport,
     store: StoreKey,
     min_age: Duration,
     resolver_group: u64,
-) -> Result<Vec<MarkedTransaction>, ClientError> {
+) -> Result<Vec<OneSyncTransaction>, ClientError> {
     let list_transactions = |format_id| async move {
         let filter = Some(BranchFilter {
             format_id,
@@ -54,7 +54,7 @@ pub async fn list_marked_transactions(
             };
             transactions.extend(page.branches.into_iter().filter_map(|branch| {
                 Some(
-                    MarkedTransaction::from_branch(&branch.xid?, &branch.coordinator_context)?
+                    OneSyncTransaction::from_branch(&branch.xid?, &branch.coordinator_context)?
                         .with_owner(branch.owner),
                 )
             }));
@@ -82,11 +82,11 @@ pub async fn run_resolver(
         (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
     // Not by XID, because another application's vote under that XID must not displace the transaction.
     let (mut resolutions, mut pending_transactions) =
-        (FuturesUnordered::new(), HashSet::<MarkedTransaction>::default());
+        (FuturesUnordered::new(), HashSet::<OneSyncTransaction>::default());
     let scan_store = |store, resolver_group| async move {
-        (store, list_marked_transactions(transport, store, takeover_timeout, resolver_group).await)
+        (store, list_one_sync_transactions(transport, store, takeover_timeout, resolver_group).await)
     };
-    let resolve_transaction = |transaction: MarkedTransaction| async move {
+    let resolve_transaction = |transaction: OneSyncTransaction| async move {
         let result = transaction.find_decision(transport).await;
         if let Ok(decision) = result
             && transaction.send_decision(transport, decision).await
@@ -101,7 +101,7 @@ pub async fn run_resolver(
             biased;
             Some((transaction, is_unprovable)) = resolutions.next() => {
                 pending_transactions.remove(&transaction);
-                let MarkedTransaction { xid, .. } = transaction;
+                let OneSyncTransaction { xid, .. } = transaction;
                 if is_unprovable && unprovable_xids.insert(xid.clone()) {
                     report_unprovable_transaction(&xid);
                 }

@@ -8,7 +8,7 @@
 
 use std::{sync::Arc, time::Instant};
 
-use crate::{shared::Shared, store::Store};
+use crate::{shared::CoordinatorState, store::Store};
 
 /// Of one store's complete scans.
 #[derive(Clone, Copy)]
@@ -40,7 +40,7 @@ pub(super) struct ScanOrder(Vec<(Arc<Store>, ScanTimes)>);
 impl ScanOrder {
     /// Returns `None` if the log has no earlier epoch, or until every store and endpoint has been scanned. Read the table
     /// after this call.
-    pub fn from_stores(shared: &Shared) -> Option<Self> {
+    pub fn from_stores(shared: &CoordinatorState) -> Option<Self> {
         if shared.epochs.get_first_epoch() == shared.table.epoch
             || shared.nodes.iter().any(|node| node.store.get().is_none())
         {

@@ -14,27 +14,27 @@ use xalog_proto::ExpectedVote;
 use crate::{
     Decision, StoreKey,
     id::TransactionId,
-    inquiry::Undecided,
     messages::{Acknowledgement, add_expected_vote, build_decision_request},
     one_sync::call_store,
+    participant_states::Undecided,
     recovery::{
         report::UnresolvedTransaction,
-        resolution::{Resolution, to_expected_vote},
+        resolution::{ResolutionTask, to_expected_vote},
     },
-    shared::Shared,
+    shared::CoordinatorState,
     tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
 };
 
-impl Shared {
+impl CoordinatorState {
     /// The caller holds the lock of the transaction's shard, and has added `vote` to its `separate_votes`.
     pub(super) fn start_separate_resolution(
         &self,
         id: TransactionId,
         vote: ExpectedVote,
-        resolution: Resolution,
+        resolution: ResolutionTask,
     ) {
         self.register_participants(&resolution.list_stores());
-        self.queue_resolution(id, Resolution::Separate(vote, resolution.into()));
+        self.queue_resolution(id, ResolutionTask::Separate(vote, resolution.into()));
     }
 
     /// Returns the stores that have not answered, or `None` if no branch is listed any more. A heuristic decision is
@@ -77,7 +77,7 @@ impl Shared {
         &self,
         id: TransactionId,
         vote: &ExpectedVote,
-        resolution: &Resolution,
+        resolution: &ResolutionTask,
     ) {
         let (key, stores, expected_vote) =
             ((id, vote.clone()), resolution.list_stores(), to_expected_vote(vote));
@@ -85,8 +85,8 @@ impl Shared {
         loop {
             let mut result = match (decision, resolution) {
                 (Some(decision), _) => Ok(decision),
-                (None, Resolution::Marked(transaction)) => transaction.find_decision(self).await,
-                (None, _) => self.find_unmarked_decision(id, &stores, &expected_vote).await,
+                (None, ResolutionTask::OneSync(transaction)) => transaction.find_decision(self).await,
+                (None, _) => self.find_two_phase_decision(id, &stores, &expected_vote).await,
             };
             if decision.is_none() {
                 result = self.check_releases(id, &stores, result).await;

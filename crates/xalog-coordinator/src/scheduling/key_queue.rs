@@ -52,7 +52,7 @@ type FreedKeys = SmallVec<[u64; 4]>;
 struct Waiter {
     priority: u64,
     key_use: KeyUse,
-    claims: Arc<Mutex<Claims>>,
+    reservations: Arc<Mutex<QueuedReservations>>,
 }
 
 /// Coordinators that use the same nodes from one process should share one value.
@@ -63,25 +63,25 @@ pub struct KeyQueues {
 }
 
 /// The progress of a transaction that had to wait. Its mutex is taken before a shard's.
-pub(crate) struct Claims {
+pub(crate) struct QueuedReservations {
     key_uses: KeyUses,
     priority: u64,
     /// The transaction holds this many of `key_uses`, from the first on.
-    claimed_count: usize,
+    reserved_count: usize,
     awaited_key_id: u64,
     wait_count: u32,
     second_wait_time: Option<Instant>,
-    /// `None` once every key is claimed, or the transaction has given up.
+    /// `None` once every key is reserved, or the transaction has given up.
     completion: Option<oneshot::Sender<()>>,
 }
 
 /// One transaction's keys. Its owner must pass it to [`KeyQueues::release_keys`], even while it waits.
 #[derive(Default)]
-pub(crate) enum KeyClaims {
+pub(crate) enum KeyReservations {
     #[default]
     None,
     Immediate(KeyUses),
-    Queued(Arc<Mutex<Claims>>),
+    Queued(Arc<Mutex<QueuedReservations>>),
 }
 
 /// Returns the key and whether the operation shares it. How far a scan reaches is not known in
@@ -146,10 +146,15 @@ impl KeyQueues {
         key_uses.iter().for_each(|key_use| self.shards.prefetch_shard(key_use.get_key_id()));
     }
 
-    /// Claims keys in order up to the first that is taken or has an older waiter, and adds `claims`
-    /// to that key's queue. Returns the number claimed.
-    fn claim_prefix(&self, key_uses: &[KeyUse], priority: u64, claims: Option<&Arc<Mutex<Claims>>>) -> usize {
-        let claim_key = |&&key_use: &&KeyUse| {
+    /// QueuedReservations keys in order up to the first that is taken or has an older waiter, and adds `reservations`
+    /// to that key's queue. Returns the number reserved.
+    fn claim_prefix(
+        &self,
+        key_uses: &[KeyUse],
+        priority: u64,
+        reservations: Option<&Arc<Mutex<QueuedReservations>>>,
+    ) -> usize {
+        let reserve_key = |&&key_use: &&KeyUse| {
             let mut shard = self.shards.lock_shard(key_use.get_key_id());
             let state = shard.find_or_insert_key(key_use.get_key_id());
             let is_granted = state.is_compatible(key_use)
@@ -157,17 +162,17 @@ impl KeyQueues {
             if is_granted {
                 state.holder_count += 1;
                 state.is_shared = key_use.is_shared();
-            } else if let Some(claims) = claims {
+            } else if let Some(reservations) = reservations {
                 let waiters = state.get_or_create_waiters();
                 let index = waiters.partition_point(|waiter| waiter.priority < priority);
-                waiters.insert(index, Waiter { priority, key_use, claims: claims.clone() });
+                waiters.insert(index, Waiter { priority, key_use, reservations: reservations.clone() });
             }
             is_granted
         };
-        key_uses.iter().take_while(claim_key).count()
+        key_uses.iter().take_while(reserve_key).count()
     }
 
-    fn unclaim_keys(&self, key_uses: &[KeyUse], freed_keys: &mut FreedKeys) {
+    fn release_reservations(&self, key_uses: &[KeyUse], freed_keys: &mut FreedKeys) {
         for key_id in key_uses.iter().map(|key_use| key_use.get_key_id()) {
             let mut shard = self.shards.lock_shard(key_id);
             let state = shard.find_key(key_id).expect("the key is held");
@@ -179,25 +184,33 @@ impl KeyQueues {
         }
     }
 
-    /// Claims the remaining keys of a transaction that is in no queue, or queues it for one of them.
-    fn advance_claims(&self, shared_claims: &Arc<Mutex<Claims>>, freed_keys: &mut FreedKeys) {
-        let claims = &mut *shared_claims.lock();
-        let Some(completion) = claims.completion.take() else { return };
-        let remaining = &claims.key_uses[claims.claimed_count..];
-        claims.claimed_count += self.claim_prefix(remaining, claims.priority, Some(shared_claims));
-        let Some(awaited) = claims.key_uses.get(claims.claimed_count) else {
+    /// QueuedReservations the remaining keys of a transaction that is in no queue, or queues it for one of them.
+    fn advance_reservations(
+        &self,
+        shared_reservations: &Arc<Mutex<QueuedReservations>>,
+        freed_keys: &mut FreedKeys,
+    ) {
+        let reservations = &mut *shared_reservations.lock();
+        let Some(completion) = reservations.completion.take() else { return };
+        let remaining = &reservations.key_uses[reservations.reserved_count..];
+        reservations.reserved_count +=
+            self.claim_prefix(remaining, reservations.priority, Some(shared_reservations));
+        let Some(awaited) = reservations.key_uses.get(reservations.reserved_count) else {
             // If the receiver is gone, its owner is about to release the keys.
             let _ = completion.send(());
             return;
         };
-        claims.completion = Some(completion);
-        claims.awaited_key_id = awaited.get_key_id();
-        claims.wait_count += 1;
-        let is_late = claims.wait_count > 1
-            && claims.second_wait_time.get_or_insert_with(Instant::now).elapsed() > MAX_YIELDING_TIME;
+        reservations.completion = Some(completion);
+        reservations.awaited_key_id = awaited.get_key_id();
+        reservations.wait_count += 1;
+        let is_late = reservations.wait_count > 1
+            && reservations.second_wait_time.get_or_insert_with(Instant::now).elapsed() > MAX_YIELDING_TIME;
         // Only keys below the awaited one are ever kept, so the waits cannot form a cycle.
-        if claims.wait_count <= MAX_YIELDING_WAIT_COUNT && !is_late {
-            self.unclaim_keys(&claims.key_uses[..std::mem::take(&mut claims.claimed_count)], freed_keys);
+        if reservations.wait_count <= MAX_YIELDING_WAIT_COUNT && !is_late {
+            self.release_reservations(
+                &reservations.key_uses[..std::mem::take(&mut reservations.reserved_count)],
+                freed_keys,
+            );
         }
     }
 
@@ -214,45 +227,45 @@ impl KeyQueues {
     fn serve_waiters(&self, mut freed_keys: FreedKeys) {
         while let Some(key_id) = freed_keys.pop() {
             while let Some(waiter) = self.pop_compatible_waiter(key_id) {
-                self.advance_claims(&waiter.claims, &mut freed_keys);
+                self.advance_reservations(&waiter.reservations, &mut freed_keys);
             }
         }
     }
 
-    /// Returns a receiver if the transaction must wait. It wakes when every key is claimed.
-    pub(crate) fn claim_keys(
+    /// Returns a receiver if the transaction must wait. It wakes when every key is reserved.
+    pub(crate) fn reserve_keys(
         &self,
         key_uses: KeyUses,
         priority: u64,
-    ) -> (KeyClaims, Option<oneshot::Receiver<()>>) {
-        let claimed_count = self.claim_prefix(&key_uses, priority, None);
-        if claimed_count == key_uses.len() {
-            return (KeyClaims::Immediate(key_uses), None);
+    ) -> (KeyReservations, Option<oneshot::Receiver<()>>) {
+        let reserved_count = self.claim_prefix(&key_uses, priority, None);
+        if reserved_count == key_uses.len() {
+            return (KeyReservations::Immediate(key_uses), None);
         }
         let (sender, receiver) = oneshot::channel();
         let completion = Some(sender);
-        let claims = Claims {
+        let reservations = QueuedReservations {
             key_uses,
             priority,
-            claimed_count,
+            reserved_count,
             awaited_key_id: 0,
             wait_count: 0,
             second_wait_time: None,
             completion,
         };
-        let (claims, mut freed_keys) = (Arc::new(Mutex::new(claims)), FreedKeys::new());
-        self.advance_claims(&claims, &mut freed_keys);
+        let (reservations, mut freed_keys) = (Arc::new(Mutex::new(reservations)), FreedKeys::new());
+        self.advance_reservations(&reservations, &mut freed_keys);
         self.serve_waiters(freed_keys);
-        (KeyClaims::Queued(claims), Some(receiver))
+        (KeyReservations::Queued(reservations), Some(receiver))
     }
 
     /// For a transaction that is not waiting.
-    pub(crate) fn release_shared_keys(&self, key_claims: &mut KeyClaims) {
-        if let KeyClaims::Queued(claims) = key_claims {
-            let key_uses = std::mem::take(&mut claims.lock().key_uses);
-            *key_claims = KeyClaims::Immediate(key_uses);
+    pub(crate) fn release_shared_keys(&self, key_reservations: &mut KeyReservations) {
+        if let KeyReservations::Queued(reservations) = key_reservations {
+            let key_uses = std::mem::take(&mut reservations.lock().key_uses);
+            *key_reservations = KeyReservations::Immediate(key_uses);
         }
-        let KeyClaims::Immediate(key_uses) = key_claims else { return };
+        let KeyReservations::Immediate(key_uses) = key_reservations else { return };
         let mut selected = KeyUses::new();
         key_uses.retain(|key_use| {
             let is_selected = key_use.is_shared();
@@ -261,37 +274,47 @@ impl KeyQueues {
         });
         if !selected.is_empty() {
             self.prefetch_keys(&selected);
-            self.release_keys(&mut KeyClaims::Immediate(selected));
+            self.release_keys(&mut KeyReservations::Immediate(selected));
         }
     }
 
     /// Also ends a wait. May be repeated.
-    pub(crate) fn release_keys(&self, key_claims: &mut KeyClaims) {
+    pub(crate) fn release_keys(&self, key_reservations: &mut KeyReservations) {
         let mut freed_keys = FreedKeys::new();
-        match std::mem::take(key_claims) {
-            KeyClaims::None => {}
-            KeyClaims::Immediate(key_uses) => self.unclaim_keys(&key_uses, &mut freed_keys),
-            KeyClaims::Queued(shared_claims) => {
-                let claims = &mut *shared_claims.lock();
-                if claims.completion.take().is_some() {
-                    self.remove_waiter(claims, &shared_claims);
+        match std::mem::take(key_reservations) {
+            KeyReservations::None => {}
+            KeyReservations::Immediate(key_uses) => self.release_reservations(&key_uses, &mut freed_keys),
+            KeyReservations::Queued(shared_reservations) => {
+                let reservations = &mut *shared_reservations.lock();
+                if reservations.completion.take().is_some() {
+                    self.remove_waiter(reservations, &shared_reservations);
                     // Readers may have been waiting only for this writer.
-                    freed_keys.push(claims.awaited_key_id);
+                    freed_keys.push(reservations.awaited_key_id);
                 }
-                self.unclaim_keys(&claims.key_uses[..claims.claimed_count], &mut freed_keys);
+                self.release_reservations(
+                    &reservations.key_uses[..reservations.reserved_count],
+                    &mut freed_keys,
+                );
             }
         }
         self.serve_waiters(freed_keys);
     }
 
     /// The waiter is absent if another thread has just popped it.
-    fn remove_waiter(&self, claims: &Claims, shared_claims: &Arc<Mutex<Claims>>) {
-        let mut shard = self.shards.lock_shard(claims.awaited_key_id);
-        let Some(state) = shard.find_key(claims.awaited_key_id) else { return };
+    fn remove_waiter(
+        &self,
+        reservations: &QueuedReservations,
+        shared_reservations: &Arc<Mutex<QueuedReservations>>,
+    ) {
+        let mut shard = self.shards.lock_shard(reservations.awaited_key_id);
+        let Some(state) = shard.find_key(reservations.awaited_key_id) else { return };
         let waiters = state.get_or_create_waiters();
-        let start = waiters.partition_point(|waiter| waiter.priority < claims.priority);
-        let mut candidates = waiters.range(start..).take_while(|waiter| waiter.priority == claims.priority);
-        if let Some(offset) = candidates.position(|waiter| Arc::ptr_eq(&waiter.claims, shared_claims)) {
+        let start = waiters.partition_point(|waiter| waiter.priority < reservations.priority);
+        let mut candidates =
+            waiters.range(start..).take_while(|waiter| waiter.priority == reservations.priority);
+        if let Some(offset) =
+            candidates.position(|waiter| Arc::ptr_eq(&waiter.reservations, shared_reservations))
+        {
             waiters.remove(start + offset);
         }
     }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, sleep};
 
-use crate::{shared::Shared, tuning::STREAM_CHECK_INTERVAL};
+use crate::{shared::CoordinatorState, tuning::STREAM_CHECK_INTERVAL};
 
 /// One task checks every stream, so that the cost does not grow with the transactions that wait.
-pub(crate) async fn run_stream_checks(shared: Arc<Shared>) {
+pub(crate) async fn run_stream_checks(shared: Arc<CoordinatorState>) {
     let list_stores = || shared.nodes.iter().filter_map(|node| node.store.get());
     // The store and the index of each stream that the previous check found unresponsive.
     let mut unresponsive_streams = foldhash::HashSet::default();

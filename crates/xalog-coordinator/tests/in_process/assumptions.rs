@@ -40,7 +40,7 @@ async fn reported_commit_is_not_rolled_back_beside_a_reverted_disk() {
 }
 
 /// The copies have a branch in doubt on node 1. Its transaction then commits on both nodes, and is released.
-async fn revert_disk_with_a_vote_together_with_the_log(is_marked: bool) -> (Cluster, Xid) {
+async fn revert_disk_with_a_vote_together_with_the_log(has_participant_list: bool) -> (Cluster, Xid) {
     let mut cluster = Cluster::start(2).await;
     let owner = cluster.open_with(build_release_options()).await;
     // Its release follows a record in the log, which the copy thus has.
@@ -50,7 +50,7 @@ async fn revert_disk_with_a_vote_together_with_the_log(is_marked: bool) -> (Clus
     cluster.nodes[0].wait_for_release(&earlier_xid).await;
     let log_copy = cluster.back_up(&cluster.get_coordinator_directory());
     let (xid, image);
-    if is_marked {
+    if has_participant_list {
         let (decided, _) = owner.begin().execute_and_decide(build_puts(0..2, "k")).await.unwrap();
         cluster.nodes[1].proxy.set_flow(Flow::RequestsHeld);
         (xid, image) = (decided.get_xid(), cluster.copy_disk(1));
@@ -72,11 +72,15 @@ async fn revert_disk_with_a_vote_together_with_the_log(is_marked: bool) -> (Clus
 /// On one thread, so that no commit is written between the caller's answer and `copy_disk`.
 #[tokio::test]
 async fn release_that_the_log_lacks_does_not_roll_back_the_vote_of_a_reverted_disk() {
-    for is_marked in [false, true] {
-        let (cluster, xid) = revert_disk_with_a_vote_together_with_the_log(is_marked).await;
+    for has_participant_list in [false, true] {
+        let (cluster, xid) = revert_disk_with_a_vote_together_with_the_log(has_participant_list).await;
         let second = cluster.open_without_waiting(build_options()).await;
         let report = second.recover(TIMEOUT).await;
-        assert_eq!(cluster.nodes[1].get_state(&xid).await, Some(Prepared), "is_marked={is_marked}");
+        assert_eq!(
+            cluster.nodes[1].get_state(&xid).await,
+            Some(Prepared),
+            "has_participant_list={has_participant_list}"
+        );
         assert!(report.unresolved[0].is_unprovable, "{report:?}");
 
         let client = cluster.nodes[1].create_client();

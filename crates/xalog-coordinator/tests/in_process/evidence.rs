@@ -38,11 +38,11 @@ fn build_lost_log_options(cluster: &Cluster, previous: &Coordinator) -> Coordina
 
 #[tokio::test(flavor = "multi_thread")]
 async fn released_commit_stays_in_doubt_on_a_restored_store_until_an_operator_decides_it() {
-    for is_marked in [false, true] {
+    for has_participant_list in [false, true] {
         let mut cluster = Cluster::start(2).await;
         let first = cluster.open_with(build_release_options()).await;
         let (xid, backup);
-        if is_marked {
+        if has_participant_list {
             let booking;
             (xid, booking) = start_stalled_booking(&cluster, &first, Flow::ResponsesHeld).await;
             backup = cluster.copy_disk(1);
@@ -62,10 +62,14 @@ async fn released_commit_stays_in_doubt_on_a_restored_store_until_an_operator_de
         let accepted_loss_stores = vec![cluster.nodes[1].get_store_key().await];
         let options = CoordinatorOptions { accepted_loss_stores, ..build_release_options() };
         let second = cluster.open_without_waiting(options).await;
-        assert_eq!(list_unresolved_xids(&second).await, std::slice::from_ref(&xid), "is_marked {is_marked}");
+        assert_eq!(
+            list_unresolved_xids(&second).await,
+            std::slice::from_ref(&xid),
+            "has_participant_list {has_participant_list}"
+        );
         tokio::time::sleep(3 * SHORT_WAIT).await;
         assert_eq!(cluster.nodes[1].get_state(&xid).await, Some(Prepared));
-        if is_marked {
+        if has_participant_list {
             let is_named = |node: &UnreachableNode| node.reason.contains("STALE_STORE");
             wait_until(async || second.recover(TIMEOUT).await.refusing.iter().any(is_named)).await;
         }

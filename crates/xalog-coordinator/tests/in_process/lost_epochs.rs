@@ -144,7 +144,7 @@ async fn old_log_keeps_the_outcomes_of_a_run_that_has_repinned_an_omitted_endpoi
 
 const EARLIER_COORDINATOR_ID: [u8; 8] = [7; 8];
 
-/// Prepares, on the first `voter_count` nodes, an unmarked transaction of an earlier release across all nodes.
+/// Prepares, on the first `voter_count` nodes, a two-phase transaction of an earlier release across all nodes.
 async fn prepare_earlier_transaction(
     cluster: &Cluster,
     format_id: i32,

@@ -144,7 +144,7 @@ async fn branch_of_a_later_epoch_is_left_alone_and_reported() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn node_disk_that_lacks_an_acknowledged_commit_is_marked_stale() {
+async fn node_disk_that_lacks_an_acknowledged_commit_is_one_sync_stale() {
     for restarts_coordinator in [false, true] {
         let mut cluster = Cluster::start(2).await;
         let options = CoordinatorOptions { streams_per_node: 4, ..build_options() };

@@ -51,15 +51,15 @@ async fn commit_that_nobody_awaits_is_visible_and_then_released() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn survivor_resolves_only_marked_transactions_and_the_owner_agrees() {
+async fn survivor_resolves_only_one_sync_transactions_and_the_owner_agrees() {
     for (flow, expected_state) in [(Flow::ResponsesHeld, Committed), (Flow::RequestsHeld, RolledBack)] {
         let cluster = Cluster::start(2).await;
         let owner = cluster.open_coordinator().await;
-        let unmarked = prepare_puts(&owner, 0..2, "unmarked").await;
+        let two_phase = prepare_puts(&owner, 0..2, "two-phase").await;
         let (xid, booking) = start_stalled_booking(&cluster, &owner, flow).await;
         let _survivor = open_survivor(&cluster).await;
         cluster.wait_for_states(&xid, &[expected_state; 2]).await;
-        assert_eq!(cluster.list_states(&unmarked.get_xid()).await, [Prepared; 2]);
+        assert_eq!(cluster.list_states(&two_phase.get_xid()).await, [Prepared; 2]);
 
         cluster.nodes[1].proxy.set_flow(Flow::Open);
         let result = booking.await.unwrap().map_err(|error| error.is_retryable());

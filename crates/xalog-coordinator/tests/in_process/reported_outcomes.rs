@@ -191,7 +191,7 @@ async fn attempt_that_fails_after_its_commit_is_neither_repeated_nor_reported_as
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn unmarked_commit_is_reported_only_once_it_survives_a_copy_of_the_log_from_its_own_epoch() {
+async fn two_phase_commit_is_reported_only_once_it_survives_a_copy_of_the_log_from_its_own_epoch() {
     // A writer acknowledges it, or only the reader.
     for first_index in [0, 2] {
         let mut cluster = Cluster::start(3).await;

@@ -7,7 +7,7 @@ use xalog_client::ClientError;
 use xalog_coordinator::{
     StoreKey,
     one_sync::{
-        MarkedTransaction, OrderedId, ResponseResult, Transport, Undecided, Voter, encode_participant_list,
+        OneSyncTransaction, OrderedId, ResponseResult, Transport, Undecided, Voter, encode_participant_list,
     },
     resolver::compute_resolver_group,
 };
@@ -89,7 +89,7 @@ async fn resolver_and_owner_follow_the_decision_table_in_every_rotation_of_the_p
             stores.0.rotate_left(1);
             let create_voter = |store| Voter { store, incarnation: 1, synced_position: 1 };
             let voters = stores.list_stores().into_iter().map(create_voter).collect();
-            let transaction = MarkedTransaction::create_as_owner(create_xid(), voters);
+            let transaction = OneSyncTransaction::create_as_owner(create_xid(), voters);
             let resolver_result = match transaction.find_decision(&stores).await {
                 Ok(decision) => &decision.to_string(),
                 Err(Undecided::Unanswered(_)) => "wait",
@@ -119,7 +119,7 @@ fn encodings_match_the_vectors() {
         assert_eq!(xalog_proto::decode_start_time_ms(&global_id), Some(id.start_time_unix_ms));
     }
     let decode_voters = |context| {
-        MarkedTransaction::from_branch(&create_xid(), &hex::decode(context).unwrap()).map(|each| each.voters)
+        OneSyncTransaction::from_branch(&create_xid(), &hex::decode(context).unwrap()).map(|each| each.voters)
     };
     for [voters, expected] in list_lines("context") {
         let parse_voter = |text: &str| {

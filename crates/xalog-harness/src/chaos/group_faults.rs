@@ -1,4 +1,5 @@
-//! The faults of a group. Each starts with all members admitted and none demoted, so one disk at a time is old or empty.
+//! The faults of a group. Each starts with all members recovered and none demoted, so one disk at a time is old or
+//! empty.
 
 use std::{
     fs,
@@ -221,14 +222,14 @@ impl GroupFault<'_> {
             [0, index, spare_index].map(|index| &*group.relay_addresses[index]);
         retry_command(|| {
             let statuses = read_member_statuses(&group.list_client_addresses())?;
-            if statuses[index].is_some_and(|status| status.is_admitted) {
+            if statuses[index].is_some_and(|status| status.is_recovered) {
                 return Ok(Ok(()));
             }
             let result = match statuses[spare_index].is_some_and(|status| status.is_serving()) {
                 true => group.nodes[0].process.run_command(&["transfer-leadership", "--to", first_address]),
                 false => group.nodes[0].process.run_command(&["replace-member", old_address, new_address]),
             };
-            Ok(result.and_then(|()| bail!("the new member is not admitted: {statuses:?}")))
+            Ok(result.and_then(|()| bail!("the new member is not recovered: {statuses:?}")))
         })?;
         if !is_old_member_lost {
             let leader_index = self.group.wait_for_redundancy()?;

@@ -50,7 +50,7 @@ pub struct LocalGroup {
 #[derive(Clone, Copy, Debug)]
 pub struct MemberStatus {
     pub state: NodeState,
-    pub is_admitted: bool,
+    pub is_recovered: bool,
     /// In this member's view, without the demoted voters.
     pub voter_count: usize,
 }
@@ -140,7 +140,7 @@ pub fn read_member_statuses(addresses: &[String]) -> Result<Vec<Option<MemberSta
         let status = AdminClient::new(address, options).ok()?.get_status().await.ok()?;
         Some(MemberStatus {
             state: status.state(),
-            is_admitted: status.metrics.get("member_admitted") == Some(&1.0),
+            is_recovered: status.metrics.get("member_admitted") == Some(&1.0),
             voter_count: status.metrics.get("member_voters").map_or(0, |count| *count as usize),
         })
     };
@@ -152,12 +152,12 @@ pub fn read_member_statuses(addresses: &[String]) -> Result<Vec<Option<MemberSta
 }
 
 /// Returns the leader's index if every other member follows it. Admission is not enough: a demoted or joining voter
-/// can be admitted, and the group cannot lose another disk until that one votes again.
+/// can be recovered, and the group cannot lose another disk until that one votes again.
 fn find_redundant_leader(statuses: &[Option<MemberStatus>]) -> Option<usize> {
     let statuses: Vec<MemberStatus> = statuses.iter().copied().collect::<Option<_>>()?;
     let leader_index = statuses.iter().position(|status| status.is_serving())?;
     let is_current = |(index, status): (usize, &MemberStatus)| {
-        status.is_admitted
+        status.is_recovered
             && (index == leader_index || status.state == NodeState::Following)
             // A member may not have learned of its demotion yet.
             && status.voter_count == statuses[leader_index].voter_count
@@ -190,10 +190,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_group_with_an_admitted_member_that_does_not_vote_is_not_redundant() {
+    fn a_group_with_a_recovered_member_that_does_not_vote_is_not_redundant() {
         let find_leader = |members: [(NodeState, usize); 3]| {
             let create_status =
-                |(state, voter_count)| Some(MemberStatus { state, is_admitted: true, voter_count });
+                |(state, voter_count)| Some(MemberStatus { state, is_recovered: true, voter_count });
             find_redundant_leader(&members.map(create_status))
         };
         assert_eq!(find_leader([(Following, 3), (Serving, 3), (Following, 3)]), Some(1));

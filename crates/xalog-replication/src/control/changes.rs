@@ -52,7 +52,7 @@ impl Machine {
         membership.is_write_quorum(|id| {
             let peer = membership.find_by_id(id).and_then(|member| self.peers.find_latest(member));
             let peer_tip =
-                peer.filter(|peer| peer.is_admitted && self.has_own_view(peer)).and_then(|peer| peer.tip);
+                peer.filter(|peer| peer.is_recovered && self.has_own_view(peer)).and_then(|peer| peer.tip);
             (if id == self.stored.id { self.log.tip } else { peer_tip }) >= Some(retained_tip)
         })
     }
@@ -80,7 +80,7 @@ impl Machine {
                 && !planned.is_voter(planned.members[index].id)
                 && !planned.contains_id(peer.stored.id)
                 && peer.may_join(&self.stored)
-                && self.find_join_objection(&planned.members[index].address, peer).is_none()
+                && self.find_join_blocker(&planned.members[index].address, peer).is_none()
             {
                 let member = &mut planned.members[index];
                 member.id = peer.stored.id;
@@ -92,7 +92,7 @@ impl Machine {
     }
 
     /// A directory that is listed under another member's name would be unreachable once that name is up to date.
-    pub(super) fn find_name_objection(&self, address: &str, peer: &Heartbeat) -> Option<String> {
+    pub(super) fn find_name_blocker(&self, address: &str, peer: &Heartbeat) -> Option<String> {
         let member = self.stored.membership.find_by_address(&peer.own_address)?;
         (member.address != address && !member.address.is_empty()).then(|| {
             format!("it answers as {}, so its name is outdated or its --advertise is wrong", member.address)
@@ -100,7 +100,7 @@ impl Machine {
     }
 
     /// Returns why the directory of `peer`, which is not listed at `address`, cannot become a member.
-    pub(super) fn find_join_objection(&self, address: &str, peer: &Heartbeat) -> Option<String> {
+    pub(super) fn find_join_blocker(&self, address: &str, peer: &Heartbeat) -> Option<String> {
         if self.stored.membership.contains_id(peer.stored.id) {
             return Some(
                 "it has another member's directory, or a copy of it; start it on an empty one".into(),
@@ -110,8 +110,8 @@ impl Machine {
             || !self.can_be_followed_by(peer)
             || peer.tip.is_some_and(|tip| tip.epoch > self.stored.promised_epoch);
         let reason = "it leads this store, or has a later epoch than the leader; start it with --peer on an empty directory";
-        self.find_name_objection(address, peer)
-            .or_else(|| peer.find_format_objection(self.get_required_format()))
+        self.find_name_blocker(address, peer)
+            .or_else(|| peer.find_format_blocker(self.get_required_format()))
             .or_else(|| self.find_foreign_history(peer))
             .or_else(|| is_led_by_other.then(|| reason.into()))
     }
@@ -168,15 +168,15 @@ impl Machine {
         }
     }
 
-    /// A demotion removes failover. So `member` must have lost its admission, without which it could not stand in for a
-    /// failed voter either, or a stopping voter could not return without the demotion.
+    /// A demotion removes failover. So `member` must have lost its recovered state, without which it could not stand in
+    /// for a failed voter either, or a stopping voter could not return without the demotion.
     fn should_demote(&self, member: &Member) -> bool {
         if self.peers.find_responsive(member).is_some_and(|peer| self.is_unusable_witness(peer)) {
             return self.lacks_restart_witnesses();
         }
         self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS)
             && self.is_silent_for_other_voters(member)
-            && (self.peers.has_lost_admission(member) || self.lacks_restart_witnesses())
+            && (self.peers.has_lost_recovery(member) || self.lacks_restart_witnesses())
     }
 
     pub(super) fn is_silent_for_other_voters(&self, member: &Member) -> bool {

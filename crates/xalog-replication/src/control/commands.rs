@@ -2,7 +2,7 @@
 
 use super::{
     Heartbeat, MAX_VOTER_COUNT, Machine, Member, MemberKind, Membership, Phase,
-    first_membership::PEER_OBJECTION,
+    first_membership::PEER_BLOCKER,
 };
 use crate::tuning::MAX_MEMBER_COUNT;
 
@@ -102,13 +102,13 @@ impl Machine {
             reject!(Unavailable, "{address} has not opened its directory yet");
         }
         if listed.is_none_or(|listed| listed.id != member.id)
-            && let Some(reason) = self.find_join_objection(&address, directory)
+            && let Some(reason) = self.find_join_blocker(&address, directory)
         {
             reject!(Refused, "{address} cannot join: {reason}");
         }
         // Its first call to a peer may be in progress.
         if !directory.may_join(&self.stored) {
-            reject!(Unavailable, "{address} cannot join: {PEER_OBJECTION}");
+            reject!(Unavailable, "{address} cannot join: {PEER_BLOCKER}");
         }
         if self.stored.is_sole_voter() && self.config.own_address.is_empty() {
             reject!(Refused, "{address} could not connect to this node; restart the node with --advertise");
@@ -197,12 +197,12 @@ impl Machine {
         if self.may_receive_late_claim() {
             reject!(
                 Unavailable,
-                "too few voters have answered this member since its start, and a later answer could end its admission; \
+                "too few voters have answered this member since its start, and a later answer could end its recovered state; \
                  start the other voters that have a disk, and repeat the command"
             );
         }
         self.claim_own_process();
-        self.is_admitted = true;
+        self.is_recovered = true;
         Ok(())
     }
 }

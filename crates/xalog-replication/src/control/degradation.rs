@@ -190,7 +190,7 @@ impl Machine {
     fn find_faster_successor(&self) -> Option<Successor> {
         let is_due = self.health.slow_time > self.health.get_transfer_delay();
         // A commit that needs this member as a follower would be as slow.
-        if !is_due || self.is_slow_from_load() || self.find_stop_objection().is_some() {
+        if !is_due || self.is_slow_from_load() || self.find_stop_blocker().is_some() {
             return None;
         }
         self.list_current_successors()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use xalog_log::{Incarnation, get_epoch_counter};
 
 use super::{
-    Ability, Action, Heartbeat, LogReport, MAX_VOTER_COUNT, Machine, MemberRole, Phase, RecordId,
+    Action, Heartbeat, LeaderEligibility, LogReport, MAX_VOTER_COUNT, Machine, MemberRole, Phase, RecordId,
     StoredState, Tip, membership::Vote,
 };
 use crate::tuning::{
@@ -13,7 +13,7 @@ use crate::tuning::{
     VOTE_TIMEOUT_TICKS, extend_timeout,
 };
 
-const COPY_OBJECTION: &str = "it has this member's ID, so one of the two directories is a copy of the other; start that one on an empty directory";
+const COPY_BLOCKER: &str = "it has this member's ID, so one of the two directories is a copy of the other; start that one on an empty directory";
 
 #[derive(Default)]
 pub(super) struct ElectionTimers {
@@ -53,11 +53,11 @@ fn compute_rank(peer: &Heartbeat) -> impl Ord + use<> {
     (
         membership.voters.ids.contains(id),
         membership.version,
-        peer.is_admitted,
+        peer.is_recovered,
         peer.successor_id == Some(*id),
         peer.is_stop_requested != Some(true),
         peer.tip.is_some(),
-        Ability::new(peer.is_unready, peer.full_ids.contains(id)),
+        LeaderEligibility::new(peer.is_unready, peer.full_ids.contains(id)),
         !peer.health.is_slow,
         peer.leader_priority,
         // Its tip may still grow.
@@ -82,7 +82,10 @@ impl Machine {
 
     /// A new store has no batch yet, and the engine of a sole voter finds out whether its log is usable.
     fn get_own_vote(&self) -> Vote {
-        Vote { is_admitted: self.is_admitted, has_log: self.log.tip.is_some() || self.stored.is_sole_voter() }
+        Vote {
+            is_recovered: self.is_recovered,
+            has_log: self.log.tip.is_some() || self.stored.is_sole_voter(),
+        }
     }
 
     fn is_election_quorum(&self, find_vote: impl Fn(u64) -> Option<Vote>) -> bool {
@@ -90,7 +93,7 @@ impl Machine {
             None => self.stored.membership.is_election_quorum(find_vote),
             // `FORCED_QUORUM`, `FORCED_ADMISSION`: the operator vouches only for this member's disk.
             Some(_) => self.stored.membership.is_blocking_quorum(|id| {
-                id == self.stored.id || find_vote(id).is_some_and(|vote| vote.is_admitted)
+                id == self.stored.id || find_vote(id).is_some_and(|vote| vote.is_recovered)
             }),
         }
     }
@@ -107,7 +110,7 @@ impl Machine {
     }
 
     /// `SOLE_VOTER_PEERS`: returns why the peer at `address` keeps this sole voter, whose disk may be old, from leading.
-    pub(super) fn find_peer_objection(&self, address: &str) -> Option<String> {
+    pub(super) fn find_peer_blocker(&self, address: &str) -> Option<String> {
         let Some(peer) = self.peers.find_responsive_at(address) else {
             return Some(format!(
                 "a sole voter starts only once every address of --peer answers; {}",
@@ -115,15 +118,15 @@ impl Machine {
             ));
         };
         let is_listed = self.stored.membership.contains_id(peer.stored.id);
-        let objection = self
-            .find_name_objection(address, peer)
-            .or((peer.stored.id == self.stored.id).then(|| COPY_OBJECTION.into()))
+        let blocker = self
+            .find_name_blocker(address, peer)
+            .or((peer.stored.id == self.stored.id).then(|| COPY_BLOCKER.into()))
             .or(self.find_foreign_history(peer).filter(|_| !is_listed));
         // A removed member may have a batch that this one has sent but not synced. Only its version shows an old disk.
         let is_of_group = is_listed || peer.stored.membership.contains_id(self.stored.id);
         let is_later = peer.stored.membership.version > self.stored.membership.version
             || (!is_of_group && (peer.tip > self.log.tip || peer.role() == MemberRole::Leader));
-        objection.or_else(|| {
+        blocker.or_else(|| {
             is_later.then(|| "it has a later state than the sole voter, whose disk may be old".into())
         })
     }
@@ -137,7 +140,7 @@ impl Machine {
     fn may_campaign(&self) -> bool {
         let StoredState { id, membership, .. } = &self.stored;
         if self.is_stopping
-            || self.list_awaited_peers().iter().any(|address| self.find_peer_objection(address).is_some())
+            || self.list_awaited_peers().iter().any(|address| self.find_peer_blocker(address).is_some())
         {
             return false;
         }
@@ -149,7 +152,7 @@ impl Machine {
         ) {
             return false;
         }
-        // A leader must remain a voter. The only voter of a side has no witness, so no other leader could readmit it.
+        // A leader must remain a voter. The only voter of a side has no witness, so no other leader could recover it.
         membership.is_stable_voter(*id)
             || (membership.voters.ids.contains(id) && membership.has_several_voters())
     }

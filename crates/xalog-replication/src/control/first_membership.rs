@@ -7,7 +7,7 @@ use prost::Message;
 
 use super::{Heartbeat, Machine, StoredState};
 
-pub(super) const PEER_OBJECTION: &str = "it has no store, and no address of its --peer has answered it as a member of this \
+pub(super) const PEER_BLOCKER: &str = "it has no store, and no address of its --peer has answered it as a member of this \
     group; correct its --peer or pass --store-id, or remove this address if another store uses it now";
 
 /// A directory that belongs to a group, at an address of `--peer`.

@@ -1,4 +1,4 @@
-//! What a member does on the heartbeat of another: it follows, votes or admits itself.
+//! What a member does on the heartbeat of another: it follows, votes or declares itself recovered.
 
 use xalog_log::get_epoch_counter;
 
@@ -11,11 +11,11 @@ struct LeaderTip {
     age_tick_count: u32,
 }
 
-/// An admission needs only a tip that may be seconds old, because a later one would leave the group without a quorum
+/// A recovery needs only a tip that may be seconds old, because a later one would leave the group without a quorum
 /// for longer. This tells whether the log keeps up.
 #[derive(Default)]
 pub(super) struct LagMonitor {
-    /// It has been within [`MAX_LAG_TICKS`] since its admission, and has not lagged by [`STALLED_FOLLOWER_TICKS`] since.
+    /// It has been within [`MAX_LAG_TICKS`] since its recovery, and has not lagged by [`STALLED_FOLLOWER_TICKS`] since.
     pub is_current: bool,
     /// From the last [`MAX_LAG_TICKS`].
     recent_tip: Option<LeaderTip>,
@@ -44,9 +44,9 @@ impl LagMonitor {
         }
     }
 
-    pub fn observe_tip(&mut self, own_tip: Option<Tip>, is_admitted: bool) {
+    pub fn observe_tip(&mut self, own_tip: Option<Tip>, is_recovered: bool) {
         let has_recent_tip = self.recent_tip.as_ref().is_some_and(|recent| own_tip >= Some(recent.tip));
-        self.is_current = is_admitted && (self.is_current || has_recent_tip);
+        self.is_current = is_recovered && (self.is_current || has_recent_tip);
     }
 
     pub fn advance_tick(&mut self, own_tip: Option<Tip>, has_leader: bool) {
@@ -79,7 +79,7 @@ impl Machine {
         if self.stored.is_of_other_store(&peer.stored) || peer.stored.id == self.stored.id {
             return;
         }
-        self.merge_process_claims(peer);
+        self.merge_process_identities(peer);
         if self.timers.leader_id == Some(peer.stored.id) && peer.role() != MemberRole::Leader {
             (self.timers.leader_id, self.timers.successor_id) = (None, peer.successor_id);
             self.timers.leaderless_tick_count = ELECTION_TIMEOUT_TICKS;
@@ -93,10 +93,10 @@ impl Machine {
                 }
             }
             Phase::Follower | Phase::Candidate(_) => {
-                self.accept_admission(peer);
+                self.accept_recovery_grant(peer);
                 if let Some(state) = self.plan_promise(peer).filter(|_| self.can_store_state()) {
                     if peer.requests_votes
-                        && !peer.is_admitted
+                        && !peer.is_recovered
                         && state.promised_epoch == peer.stored.promised_epoch
                     {
                         self.claim_process(peer.stored.id, peer.process_id, state.promised_epoch);
@@ -138,7 +138,7 @@ impl Machine {
         // `SINGLE_PROCESS`. A mirror of format 3 knows no address until its first vote.
         let is_from_member = own.membership.voters.ids.is_empty()
             || self.peers.is_from_member(peer, &own.membership)
-            || self.is_admitted_by_claim(peer)
+            || self.is_recovered_by_identity(peer)
             || self.may_vote_without_address(peer);
         // `SINGLE_VOTE`
         let grants_vote = peer.requests_votes
@@ -160,20 +160,20 @@ impl Machine {
         Some(StoredState { id: own.id, promised_epoch, ..peer.stored.clone() })
     }
 
-    /// `READMISSION_CATCH_UP`
-    fn accept_admission(&mut self, leader: &Heartbeat) {
-        let mut admissions =
-            leader.admissions.iter().filter(|admission| admission.process_id == self.config.process_id);
+    /// `RECOVERY_CATCH_UP`
+    fn accept_recovery_grant(&mut self, leader: &Heartbeat) {
+        let mut recovery_grants =
+            leader.recovery_grants.iter().filter(|grant| grant.process_id == self.config.process_id);
         let is_offered = leader.stored.get_view() == self.stored.get_view()
             && !self.is_stopping
-            && admissions.any(|admission| {
-                self.log.tip.is_some_and(|tip| tip.epoch == admission.tip.epoch && tip >= admission.tip)
+            && recovery_grants.any(|grant| {
+                self.log.tip.is_some_and(|tip| tip.epoch == grant.tip.epoch && tip >= grant.tip)
             });
         // A leader of release 0.3.0 makes no claim.
-        if is_offered && leader.process_claims.is_empty() {
+        if is_offered && leader.process_identities.is_empty() {
             self.claim_own_process();
         }
-        self.is_admitted |= is_offered && !self.is_process_replaced(self.stored.id, self.config.process_id);
+        self.is_recovered |= is_offered && !self.is_process_replaced(self.stored.id, self.config.process_id);
     }
 
     pub(super) fn is_current_leader(&self, peer: &Heartbeat) -> bool {

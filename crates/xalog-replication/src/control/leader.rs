@@ -1,10 +1,10 @@
-//! The leader's readmission of members, and what it tells the data plane.
+//! The leader's recovery of members, and what it tells the data plane.
 
 use std::collections::BTreeMap;
 
 use super::{
     Action, EngineReport, HealthReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership,
-    Phase, StepDownReport, Tip, TransferCause, Version, messages::Admission, quorum_wait::QuorumWait,
+    Phase, StepDownReport, Tip, TransferCause, Version, messages::RecoveryGrant, quorum_wait::QuorumWait,
 };
 use crate::tuning::{ABSTENTION_TICKS, ELECTION_TIMEOUT_TICKS};
 
@@ -13,7 +13,7 @@ pub struct FollowerPlan {
     pub id: u64,
     /// The only process that may be sent batches and files. It has stored a membership of this epoch.
     pub process_id: Option<u64>,
-    /// `APPEND_ADMISSION` and `READ_ADMISSION`: that process is an admitted voter.
+    /// `APPEND_RECOVERY` and `READ_RECOVERY`: that process is a recovered voter.
     pub is_counting: bool,
 }
 
@@ -57,14 +57,14 @@ pub struct Readiness {
 
 /// How a voter would serve as the leader, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ability {
+pub enum LeaderEligibility {
     RefusesValues,
     /// It would first have to fetch batches, or to rebuild its index.
     Delayed,
     Ready,
 }
 
-impl Ability {
+impl LeaderEligibility {
     pub(super) fn new(is_unready: bool, lacks_space: bool) -> Self {
         match (is_unready, lacks_space) {
             (_, true) => Self::RefusesValues,
@@ -81,17 +81,17 @@ pub struct Successor {
     pub id: u64,
     pub leader_priority: u32,
     pub has_caught_up: bool,
-    pub ability: Ability,
+    pub eligibility: LeaderEligibility,
     pub health: HealthReport,
 }
 
 impl Successor {
     pub fn get_preference(&self) -> impl Ord + use<> {
-        (self.ability, !self.health.is_slow, self.leader_priority)
+        (self.eligibility, !self.health.is_slow, self.leader_priority)
     }
 }
 
-struct Readmission {
+struct VoterRecovery {
     /// Of the step in which the process first showed this leader's view.
     serial_number: u64,
     /// Set once the witnesses have answered.
@@ -106,7 +106,7 @@ pub(super) struct Leadership {
     /// The version to which the next two fields belong.
     version: Version,
     /// By process ID.
-    readmissions: BTreeMap<u64, Readmission>,
+    recoveries: BTreeMap<u64, VoterRecovery>,
     /// `RETAINED_LOG`: whatever the old voters alone have confirmed is within this tip.
     pub retained_tip: Option<Tip>,
     /// See [`Machine::get_agreed_format`].
@@ -135,15 +135,15 @@ impl Machine {
             self.actions.push(Action::Replicate(leadership.plan.insert(plan).clone()));
         }
         if leadership.version != version {
-            (leadership.version, leadership.readmissions, leadership.retained_tip) =
+            (leadership.version, leadership.recoveries, leadership.retained_tip) =
                 (version, BTreeMap::new(), None);
         }
         let Some((serial_number, engine)) = leadership.engine else { return };
         if engine.plan_version == version {
             leadership.retained_tip.get_or_insert(engine.sent_tip);
         }
-        let readmissions = std::mem::take(&mut leadership.readmissions);
-        self.advance_readmissions(readmissions, serial_number, engine.sent_tip);
+        let recoveries = std::mem::take(&mut leadership.recoveries);
+        self.advance_recoveries(recoveries, serial_number, engine.sent_tip);
         self.advance_upgrade();
         self.change_membership();
     }
@@ -159,7 +159,7 @@ impl Machine {
             let peer = self.peers.find_latest(member).filter(follows).filter(supports_format);
             // A sole voter's old image must find a later version on whoever has confirmed a record.
             let is_counting = membership.is_voter(member.id)
-                && peer.is_some_and(|peer| peer.is_admitted && peer.stored.membership.is_voter(member.id));
+                && peer.is_some_and(|peer| peer.is_recovered && peer.stored.membership.is_voter(member.id));
             (
                 member.address.clone(),
                 FollowerPlan { id: member.id, process_id: peer.map(|peer| peer.process_id), is_counting },
@@ -189,7 +189,7 @@ impl Machine {
         peer.stored.get_view() == self.stored.get_view()
     }
 
-    /// `READMISSION_WITNESS`: the member with `subject_id` may have voted for a successor and lost that promise before
+    /// `RECOVERY_WITNESS`: the member with `subject_id` may have voted for a successor and lost that promise before
     /// the step with `serial_number`. One of the witnesses would know.
     ///
     /// `WITNESS_PROMISE`: a witness shows only that it knows no successor, so one whose disk has stalled in an earlier
@@ -209,49 +209,49 @@ impl Machine {
             && membership.is_blocking_quorum(is_witness)
     }
 
-    fn needs_readmission(&self, peer: &Heartbeat) -> bool {
-        !peer.is_admitted && self.has_own_view(peer)
+    fn needs_recovery(&self, peer: &Heartbeat) -> bool {
+        !peer.is_recovered && self.has_own_view(peer)
     }
 
     /// `sent_tip` was read after the step with `tip_serial_number`.
-    fn advance_readmissions(
+    fn advance_recoveries(
         &mut self,
-        mut previous: BTreeMap<u64, Readmission>,
+        mut previous: BTreeMap<u64, VoterRecovery>,
         tip_serial_number: u64,
         sent_tip: Tip,
     ) {
-        let (mut readmissions, mut has_news) = (BTreeMap::new(), false);
+        let (mut recoveries, mut has_news) = (BTreeMap::new(), false);
         // The witnesses must answer a heartbeat that has the claim.
         for process_id in self.claim_followers() {
             previous.remove(&process_id);
         }
         let peers = self.list_other_members().filter_map(|member| self.peers.find_latest(member));
-        for peer in peers.filter(|peer| self.needs_readmission(peer) && self.is_process_claimed(peer)) {
-            let mut readmission = previous.remove(&peer.process_id).unwrap_or_else(|| {
+        for peer in peers.filter(|peer| self.needs_recovery(peer) && self.is_process_claimed(peer)) {
+            let mut recovery = previous.remove(&peer.process_id).unwrap_or_else(|| {
                 has_news = true;
-                Readmission { serial_number: self.serial_number, required_tip: None }
+                VoterRecovery { serial_number: self.serial_number, required_tip: None }
             });
             // The tip then covers every batch that an earlier process can have confirmed.
-            if readmission.required_tip.is_none()
-                && tip_serial_number >= readmission.serial_number
-                && self.has_witnesses(peer.stored.id, readmission.serial_number)
+            if recovery.required_tip.is_none()
+                && tip_serial_number >= recovery.serial_number
+                && self.has_witnesses(peer.stored.id, recovery.serial_number)
             {
-                (readmission.required_tip, has_news) = (Some(sent_tip), true);
+                (recovery.required_tip, has_news) = (Some(sent_tip), true);
             }
-            readmissions.insert(peer.process_id, readmission);
+            recoveries.insert(peer.process_id, recovery);
         }
         self.needs_broadcast |= has_news;
         if let Phase::Leader(leadership) = &mut self.phase {
-            leadership.readmissions = readmissions;
+            leadership.recoveries = recoveries;
         }
     }
 
-    pub(super) fn list_admissions(&self) -> Vec<Admission> {
+    pub(super) fn list_recovery_grants(&self) -> Vec<RecoveryGrant> {
         let Phase::Leader(leadership) = &self.phase else { return Vec::new() };
-        let readmissions = leadership.readmissions.iter();
-        readmissions
-            .filter_map(|(&process_id, readmission)| {
-                Some(Admission { process_id, tip: readmission.required_tip? })
+        let recoveries = leadership.recoveries.iter();
+        recoveries
+            .filter_map(|(&process_id, recovery)| {
+                Some(RecoveryGrant { process_id, tip: recovery.required_tip? })
             })
             .collect()
     }
@@ -263,7 +263,7 @@ impl Machine {
         }
         let previous = leadership.engine.replace((serial_number, engine));
         self.leader_timeouts.observe_engine(previous.map(|(_, previous)| previous), engine);
-        (self.log.tip, self.is_admitted, self.lag.is_current) = (Some(engine.synced_tip), true, true);
+        (self.log.tip, self.is_recovered, self.lag.is_current) = (Some(engine.synced_tip), true, true);
         self.log.active_format = engine.active_format;
         self.reset_failure_counts();
     }
@@ -308,7 +308,7 @@ impl Machine {
             let is_ready = member.kind() == MemberKind::Voter
                 && self.stored.membership.is_stable_voter(member.id)
                 && (peer.role(), peer.leader_id) == (MemberRole::Follower, Some(self.stored.id))
-                && peer.is_admitted
+                && peer.is_recovered
                 && self.has_own_view(peer);
             let Heartbeat { leader_priority, has_caught_up, health, .. } = *peer;
             let is_unready = self.get_unready_ids().contains(&member.id);
@@ -317,7 +317,7 @@ impl Machine {
                 id: member.id,
                 leader_priority: if is_unready { 0 } else { leader_priority },
                 has_caught_up,
-                ability: Ability::new(is_unready, self.full_ids.contains(&member.id)),
+                eligibility: LeaderEligibility::new(is_unready, self.full_ids.contains(&member.id)),
                 health,
             })
         };

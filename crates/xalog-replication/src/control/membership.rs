@@ -99,7 +99,7 @@ impl VoterSet {
 /// What a voter has shown after its promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Vote {
-    pub is_admitted: bool,
+    pub is_recovered: bool,
     pub has_log: bool,
 }
 
@@ -158,16 +158,16 @@ impl Membership {
         self.is_write_quorum(|other_id| other_id != id)
     }
 
-    /// `VOTER_ADMISSION`: a voter that is not admitted may have lost promises and records. Only one has, so one
+    /// `VOTER_RECOVERY`: a voter that is not recovered may have lost promises and records. Only one has, so one
     /// further vote makes up for it. A voter without a log is that one.
     pub(super) fn is_election_quorum(&self, find_vote: impl Fn(u64) -> Option<Vote>) -> bool {
         self.holds_on_each_side(|side| {
             let count_votes =
                 |is_counted: fn(Vote) -> bool| side.count_voters(|id| find_vote(id).is_some_and(is_counted));
             let blocking_count = side.get_blocking_count();
-            let unadmitted_quorum = (blocking_count + 1).min(side.ids.len() as u32).max(side.write_quorum);
-            count_votes(|vote| vote.is_admitted) >= side.write_quorum
-                || (count_votes(|_| true) >= unadmitted_quorum
+            let unrecovered_quorum = (blocking_count + 1).min(side.ids.len() as u32).max(side.write_quorum);
+            count_votes(|vote| vote.is_recovered) >= side.write_quorum
+                || (count_votes(|_| true) >= unrecovered_quorum
                     && count_votes(|vote| vote.has_log) >= blocking_count)
         })
     }
@@ -230,22 +230,22 @@ mod tests {
 
     #[test]
     fn each_voter_set_has_the_modelled_quorum_sizes() {
-        for (voter_count, write_quorum, unadmitted_count, witness_count) in
+        for (voter_count, write_quorum, unrecovered_count, witness_count) in
             [(1, 1, 1, 1), (2, 2, 2, 1), (3, 2, 3, 2), (3, 3, 3, 1), (4, 3, 3, 2), (5, 3, 4, 3)]
         {
             let membership = create_membership(voter_count, write_quorum as usize);
             let find_min_count =
                 |is_quorum: &dyn Fn(u64) -> bool| (0..=voter_count).find(|count| is_quorum(*count));
-            let is_elected = |count, is_admitted| {
+            let is_elected = |count, is_recovered| {
                 membership
-                    .is_election_quorum(|id| (id < count).then_some(Vote { is_admitted, has_log: true }))
+                    .is_election_quorum(|id| (id < count).then_some(Vote { is_recovered, has_log: true }))
             };
             assert_eq!(
                 find_min_count(&|count| membership.is_write_quorum(|id| id < count)),
                 Some(write_quorum)
             );
             assert_eq!(find_min_count(&|count| is_elected(count, true)), Some(write_quorum));
-            assert_eq!(find_min_count(&|count| is_elected(count, false)), Some(unadmitted_count));
+            assert_eq!(find_min_count(&|count| is_elected(count, false)), Some(unrecovered_count));
             assert_eq!(
                 find_min_count(&|count| membership.is_blocking_quorum(|id| id < count)),
                 Some(witness_count)
@@ -267,7 +267,7 @@ mod tests {
     fn three_voters_elect_with_one_damaged_log_but_not_with_two() {
         let is_elected = |log_count| {
             create_membership(3, 2)
-                .is_election_quorum(|id| Some(Vote { is_admitted: false, has_log: id < log_count }))
+                .is_election_quorum(|id| Some(Vote { is_recovered: false, has_log: id < log_count }))
         };
         assert!(is_elected(2) && !is_elected(1));
     }

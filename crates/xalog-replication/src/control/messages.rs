@@ -63,7 +63,7 @@ pub struct RecordId {
     pub sequence: u64,
 }
 
-/// A follower's damage that does not hide its tip. No rule of admissions, elections or confirmations reads it.
+/// A follower's damage that does not hide its tip. No rule of recovery, elections or confirmations reads it.
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
 pub struct DamageReport {
     #[prost(uint32, tag = 1)]
@@ -103,18 +103,18 @@ pub enum MemberRole {
     Leader = 3,
 }
 
-/// `READMISSION_NONCE`: lets one process admit itself, once it has the sender's view and `tip`.
+/// `RECOVERY_NONCE`: lets one process declare itself recovered, once it has the sender's view and `tip`.
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
-pub struct Admission {
+pub struct RecoveryGrant {
     #[prost(fixed64, tag = 1)]
     pub process_id: u64,
     #[prost(message, required, tag = 2)]
     pub tip: Tip,
 }
 
-/// `SINGLE_PROCESS`: names the only process that may be admitted under `member_id`. The later claim is the greater.
+/// `SINGLE_PROCESS`: names the only process that may be recovered under `member_id`. The later claim is the greater.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
-pub struct ProcessClaim {
+pub struct ProcessIdentity {
     #[prost(uint64, tag = 1)]
     pub epoch_counter: u64,
     /// Exceeds that of every claim for `member_id` of which its author knew.
@@ -140,7 +140,7 @@ pub struct Heartbeat {
     #[prost(enumeration = "MemberRole", tag = 4)]
     pub role: i32,
     #[prost(bool, tag = 5)]
-    pub is_admitted: bool,
+    pub is_recovered: bool,
     /// Synced. It may be a tick old, but is not older than the promise.
     #[prost(message, optional, tag = 6)]
     pub tip: Option<Tip>,
@@ -153,8 +153,8 @@ pub struct Heartbeat {
     #[prost(bool, tag = 9)]
     pub requests_votes: bool,
     #[prost(message, repeated, tag = 10)]
-    pub admissions: Vec<Admission>,
-    /// It is admitted, and its log keeps up with the leader's.
+    pub recovery_grants: Vec<RecoveryGrant>,
+    /// It is recovered, and its log keeps up with the leader's.
     #[prost(bool, tag = 11)]
     pub has_caught_up: bool,
     /// The last record that the sender, a leader, knows to be on a write quorum. Only the change feed reads it.
@@ -199,7 +199,7 @@ pub struct Heartbeat {
     pub own_address: String,
     /// Always empty from release 0.3.0.
     #[prost(message, repeated, tag = 60)]
-    pub process_claims: Vec<ProcessClaim>,
+    pub process_identities: Vec<ProcessIdentity>,
     /// `STOP_REQUEST`: the sender exits soon. `None` from release 0.3.0.
     #[prost(bool, optional, tag = 62)]
     pub is_stop_requested: Option<bool>,
@@ -231,6 +231,6 @@ impl Heartbeat {
     /// `DISCARD_VOTE`: nobody can adopt a discarded log, so it counts only for a candidate whose own is as late.
     pub(super) fn get_vote(&self, candidate_tip: Option<Tip>) -> Vote {
         let is_covered = self.discarded_tip.is_some() && self.discarded_tip <= candidate_tip;
-        Vote { is_admitted: self.is_admitted || is_covered, has_log: self.tip.is_some() || is_covered }
+        Vote { is_recovered: self.is_recovered || is_covered, has_log: self.tip.is_some() || is_covered }
     }
 }

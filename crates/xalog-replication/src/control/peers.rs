@@ -136,14 +136,14 @@ impl Peers {
             && self.describe_silence(address).contains(NAME_MISMATCH_MESSAGE)
     }
 
-    /// Whether there is evidence that no admitted process of `member` runs. Silence is none.
-    pub fn has_lost_admission(&self, member: &Member) -> bool {
-        let is_unadmitted = |heartbeat: &Heartbeat| {
-            heartbeat.stored.id != member.id || (!heartbeat.is_admitted && heartbeat.discarded_tip.is_none())
+    /// Whether there is evidence that no recovered process of `member` runs. Silence is none.
+    pub fn has_lost_recovery(&self, member: &Member) -> bool {
+        let is_unrecovered = |heartbeat: &Heartbeat| {
+            heartbeat.stored.id != member.id || (!heartbeat.is_recovered && heartbeat.discarded_tip.is_none())
         };
         self.0.get(&member.address).is_some_and(|peer| {
             (peer.has_process_ended && peer.running_tick_count == 0)
-                || peer.heartbeat.as_ref().is_some_and(is_unadmitted)
+                || peer.heartbeat.as_ref().is_some_and(is_unrecovered)
         })
     }
 

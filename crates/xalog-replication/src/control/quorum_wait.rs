@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::{Heartbeat, Machine, Phase, Tip, membership::Vote};
-use crate::tuning::{DEMOTION_TIMEOUT_TICKS, REPLICATION_TIMEOUT_TICKS, UNADMITTED_FOLLOWER_TICKS};
+use crate::tuning::{DEMOTION_TIMEOUT_TICKS, REPLICATION_TIMEOUT_TICKS, UNRECOVERED_FOLLOWER_TICKS};
 
 #[derive(Default)]
 pub(super) struct QuorumWait {
@@ -16,7 +16,7 @@ pub(super) struct QuorumWait {
     /// The followers whose sessions have failed since `tick_count` reached [`REPLICATION_TIMEOUT_TICKS`].
     failed_ids: BTreeSet<u64>,
     /// For how long a follower has needed its own election. A voter that returns answers one member before another.
-    unadmitted_tick_count: u32,
+    unrecovered_tick_count: u32,
 }
 
 impl Machine {
@@ -38,9 +38,9 @@ impl Machine {
         });
         let Phase::Leader(leadership) = &mut self.phase else { return };
         let wait = &mut leadership.quorum_wait;
-        wait.unadmitted_tick_count = if blocks_follower { wait.unadmitted_tick_count + 1 } else { 0 };
-        if wait.unadmitted_tick_count >= UNADMITTED_FOLLOWER_TICKS {
-            return self.step_down("it reaches too few voters to admit a follower that reaches them");
+        wait.unrecovered_tick_count = if blocks_follower { wait.unrecovered_tick_count + 1 } else { 0 };
+        if wait.unrecovered_tick_count >= UNRECOVERED_FOLLOWER_TICKS {
+            return self.step_down("it reaches too few voters to recover a follower that reaches them");
         }
         let has_progress = engine.confirmed_tip > wait.confirmed_tip;
         if has_progress || engine.confirmed_tip >= Some(engine.sent_tip) || !can_elect_successor {
@@ -53,9 +53,10 @@ impl Machine {
         }
     }
 
-    /// Whether this leader can neither commit nor admit `follower`, which could win an election without an admission.
+    /// Whether this leader can neither commit nor recover `follower`, which could win an election without a recovered
+    /// state.
     fn needs_own_election(&self, follower: &Heartbeat) -> bool {
-        if follower.is_admitted || follower.tip.is_none() || !self.has_own_view(follower) {
+        if follower.is_recovered || follower.tip.is_none() || !self.has_own_view(follower) {
             return false;
         }
         let membership = &self.stored.membership;
@@ -65,9 +66,9 @@ impl Machine {
                 .is_none_or(|member| self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS))
         };
         let is_counting =
-            |id| id == self.stored.id || self.find_responsive_peer(id).is_some_and(|peer| peer.is_admitted);
+            |id| id == self.stored.id || self.find_responsive_peer(id).is_some_and(|peer| peer.is_recovered);
         let find_vote =
-            |id| (!follower.silent_ids.contains(&id)).then_some(Vote { is_admitted: false, has_log: true });
+            |id| (!follower.silent_ids.contains(&id)).then_some(Vote { is_recovered: false, has_log: true });
         membership.is_stable_voter(follower.stored.id)
             && !membership.is_write_quorum(is_counting)
             && !membership.is_blocking_quorum(|id| id != follower.stored.id && !is_silent(id))

@@ -5,7 +5,7 @@ use xalog_log::StoreId;
 
 use super::{
     DamageReport, HealthReport, Heartbeat, Machine, Member, MemberKind, MemberRole, Membership,
-    StepDownReport, Version, first_membership::PEER_OBJECTION,
+    StepDownReport, Version, first_membership::PEER_BLOCKER,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub struct MemberReport {
     pub role: MemberRole,
     /// `None` while its directory is empty or not open yet.
     pub store_id: Option<StoreId>,
-    pub is_admitted: bool,
+    pub is_recovered: bool,
     /// Its log keeps up, and it votes unless it is meant to be a learner.
     pub has_caught_up: bool,
     pub promised_epoch: u64,
@@ -177,7 +177,7 @@ impl Machine {
         MemberReport {
             role: self.get_role(),
             store_id: self.stored.get_store_id(),
-            is_admitted: self.is_admitted,
+            is_recovered: self.is_recovered,
             has_caught_up: self.has_caught_up() && phase != Some(MemberPhase::CatchingUp),
             promised_epoch: self.stored.promised_epoch,
             last_sequence: self.log.tip.map_or(0, |tip| tip.sequence),
@@ -245,18 +245,18 @@ impl Machine {
     fn find_obstacle(&self, member: &Member, peer: Option<&Heartbeat>) -> Option<String> {
         let membership = &self.stored.membership;
         if !self.is_leader() && self.list_awaited_peers().contains(&member.address) {
-            return self.find_peer_objection(&member.address);
+            return self.find_peer_blocker(&member.address);
         }
         let Some(peer) = peer else {
             return match self.peers.find_responsive_at(&member.address) {
                 None => Some(self.peers.describe_silence(&member.address)),
-                Some(directory) if membership.is_voter(member.id) && !membership.can_spare(member.id) => self.find_name_objection(&member.address, directory).or(Some(
+                Some(directory) if membership.is_voter(member.id) && !membership.can_spare(member.id) => self.find_name_blocker(&member.address, directory).or(Some(
                     "it has a new directory, but the group needs the old one; see `xalog help remove-member`"
                         .into(),
                 )),
                 Some(directory) => self
-                    .find_join_objection(&member.address, directory)
-                    .or_else(|| (!directory.may_join(&self.stored)).then(|| PEER_OBJECTION.into()))
+                    .find_join_blocker(&member.address, directory)
+                    .or_else(|| (!directory.may_join(&self.stored)).then(|| PEER_BLOCKER.into()))
                     .filter(|_| self.is_leader()),
             };
         };
@@ -268,8 +268,8 @@ impl Machine {
             None
         } else if peer.stored.membership.distrusts_sole_voter(membership) {
             Some("it knows of other voters, so the sole voter's disk is old; stop that one, and move its directory aside".into())
-        } else if !peer.is_admitted && !membership.is_blocking_quorum(is_witness) {
-            Some("it is admitted only after more voters confirm this leader".into())
+        } else if !peer.is_recovered && !membership.is_blocking_quorum(is_witness) {
+            Some("it is recovered only after more voters confirm this leader".into())
         } else if peer.has_caught_up && self.is_silent_for_voter(member, peer) {
             Some("it gets no answer at the leader's address; check the firewall, and that the leader's certificate has the host of its --advertise".into())
         } else if let count @ 1.. = peer.damage.segment_count {
@@ -294,7 +294,7 @@ impl Machine {
         let describe_member = |member: &Member| {
             let heartbeat = heartbeats.clone().find(|heartbeat| heartbeat.stored.id == member.id);
             let last_error = heartbeat
-                .and_then(|heartbeat| heartbeat.find_format_objection(format))
+                .and_then(|heartbeat| heartbeat.find_format_blocker(format))
                 .or_else(|| self.find_obstacle(member, heartbeat))
                 .or_else(|| self.find_change_obstacle(member));
             let phase = match heartbeat {
@@ -360,18 +360,18 @@ impl Machine {
     }
 
     /// Returns why the store might stop serving if this member stopped now, by the latest heartbeats.
-    pub fn find_stop_objection(&self) -> Option<String> {
-        self.find_stop_objection_among(0, |_| true)
+    pub fn find_stop_blocker(&self) -> Option<String> {
+        self.find_stop_blocker_among(0, |_| true)
     }
 
     /// The same, by the members that have answered a heartbeat of the step with `serial_number` or a later one.
     /// It also objects if the store would refuse values.
-    pub fn find_stop_objection_since(&self, serial_number: u64) -> Option<String> {
-        self.find_stop_objection_among(serial_number, |_| true).or_else(|| self.find_space_objection())
+    pub fn find_stop_blocker_since(&self, serial_number: u64) -> Option<String> {
+        self.find_stop_blocker_among(serial_number, |_| true).or_else(|| self.find_space_blocker())
     }
 
     /// A store that refuses values already loses nothing, and its members may have to restart on larger volumes.
-    fn find_space_objection(&self) -> Option<String> {
+    fn find_space_blocker(&self) -> Option<String> {
         let membership = &self.stored.membership;
         let has_space = |id| {
             !self.full_ids.contains(&id)
@@ -390,16 +390,16 @@ impl Machine {
     }
 
     /// The same after [`super::Event::DiskProbeRequested`], by those of them whose disks have recently completed a write.
-    pub fn find_stop_objection_after_probe(&self, serial_number: u64) -> Option<String> {
+    pub fn find_stop_blocker_after_probe(&self, serial_number: u64) -> Option<String> {
         // Release 0.3.0 makes no probe, and could otherwise not be upgraded one member at a time.
         let can_write = |peer: &Heartbeat| peer.has_recent_write != Some(false);
-        self.find_stop_objection_since(serial_number).or_else(|| {
-            self.find_stop_objection_among(serial_number, can_write)
+        self.find_stop_blocker_since(serial_number).or_else(|| {
+            self.find_stop_blocker_among(serial_number, can_write)
                 .map(|_| "too few of the other voters have completed a write to their disks".into())
         })
     }
 
-    fn find_stop_objection_among(
+    fn find_stop_blocker_among(
         &self,
         serial_number: u64,
         is_counted: impl Fn(&Heartbeat) -> bool + Copy,

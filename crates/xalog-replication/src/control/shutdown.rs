@@ -1,4 +1,4 @@
-//! `STOP_REQUEST`: a member announces its shutdown, and stays admitted until the silent voters are demoted.
+//! `STOP_REQUEST`: a member announces its shutdown, and stays recovered until the silent voters are demoted.
 //!
 //! Its next process needs witnesses like any other. No promise depends on a request, because any demotion is safe.
 
@@ -6,16 +6,16 @@ use super::{Heartbeat, Machine, Member, MemberRole};
 use crate::tuning::DEMOTION_TIMEOUT_TICKS;
 
 impl Machine {
-    /// Gives up the admission, which permits this member's demotion even if its machine is silent afterwards. A leader
-    /// without a successor stays admitted, because it serves until it exits.
-    pub(super) fn release_admission(&mut self) {
+    /// Gives up the recovered state, which permits this member's demotion even if its machine is silent afterwards. A
+    /// leader without a successor stays recovered, because it serves until it exits.
+    pub(super) fn revoke_own_recovery(&mut self) {
         if !self.is_leader() {
             self.is_stopping = true;
-            self.keep_admission_if(false);
+            self.stay_recovered_if(false);
         }
     }
 
-    /// Whether the responsive voters that keep running are too few to readmit those that stop. A voter of release 0.3.0
+    /// Whether the responsive voters that keep running are too few to recover those that stop. A voter of release 0.3.0
     /// announces no shutdown, so it counts as one that stops.
     pub(super) fn lacks_restart_witnesses(&self) -> bool {
         !self.stored.membership.is_blocking_quorum(|id| match id == self.stored.id {
@@ -43,24 +43,24 @@ impl Machine {
     pub fn should_delay_shutdown(&self) -> bool {
         let membership = &self.stored.membership;
         // A voter that has missed some heartbeats may answer again within the timeout of the shutdown.
-        let may_be_admitted = |id| match id == self.stored.id {
-            true => self.is_admitted,
+        let may_be_recovered = |id| match id == self.stored.id {
+            true => self.is_recovered,
             false => membership.find_by_id(id).is_some_and(|member| {
-                !self.peers.has_lost_admission(member)
-                    && self.peers.find_latest(member).is_some_and(|peer| peer.is_admitted)
+                !self.peers.has_lost_recovery(member)
+                    && self.peers.find_latest(member).is_some_and(|peer| peer.is_recovered)
             }),
         };
         let is_silent = |member: &Member| {
             self.peers.find_responsive(member).is_none()
                 && self.is_silent_for_other_voters(member)
-                && (!self.peers.has_lost_admission(member)
+                && (!self.peers.has_lost_recovery(member)
                     || self.peers.is_silent_for(member, DEMOTION_TIMEOUT_TICKS))
         };
         let awaits_demotion = |member: &Member| {
             membership.is_voter(member.id)
                 && (is_silent(member)
                     || self.peers.find_responsive(member).is_some_and(|peer| self.is_unusable_witness(peer)))
-                && membership.is_write_quorum(|id| id != member.id && may_be_admitted(id))
+                && membership.is_write_quorum(|id| id != member.id && may_be_recovered(id))
         };
         membership.is_voter(self.stored.id)
             && self.lacks_restart_witnesses()

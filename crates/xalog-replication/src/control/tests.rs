@@ -109,7 +109,7 @@ fn a_replaced_leader_commits_nothing_with_a_voter_that_is_rolled_back_to_its_epo
         (cluster.nodes[1].disk, cluster.nodes[0].is_paused) = (image, false);
         cluster.restart_node(1);
         assert_no_commit(&mut cluster);
-        assert!(cluster.get_machine(0).is_leader() && !cluster.get_machine(1).is_admitted);
+        assert!(cluster.get_machine(0).is_leader() && !cluster.get_machine(1).is_recovered);
         cluster.cut_links.clear();
         cluster.wait_until_healthy();
     }
@@ -152,7 +152,7 @@ fn a_voter_rejoins_on_an_image_from_before_all_other_members_were_replaced() {
 
 /// `journal/bugs/old-image-of-member-needs-operator.md`
 #[test]
-#[should_panic(expected = "the image is not admitted")]
+#[should_panic(expected = "the image is not recovered")]
 fn a_voter_rejoins_on_an_image_that_lists_no_current_directory() {
     let mut cluster = Cluster::new(1, 3, 5);
     let image = replace_other_members(&mut cluster);
@@ -163,7 +163,7 @@ fn a_voter_rejoins_on_an_image_that_lists_no_current_directory() {
     cluster.nodes[1].disk = image;
     cluster.restart_node(1);
     cluster.run_ticks(10 * FAILOVER_TICKS);
-    assert!(cluster.get_machine(1).is_admitted, "the image is not admitted");
+    assert!(cluster.get_machine(1).is_recovered, "the image is not recovered");
 }
 
 /// `journal/bugs/old-image-of-member-needs-operator.md`
@@ -327,7 +327,7 @@ fn a_learner_neither_confirms_nor_leads() {
     let mut cluster = Cluster::new(1, 2, 3);
     cluster.run_command(cluster.create_addition(2, true)).unwrap();
     cluster.wait_until_healthy();
-    assert_eq!(cluster.get_machine(2).find_stop_objection(), None);
+    assert_eq!(cluster.get_machine(2).find_stop_blocker(), None);
     cluster.nodes[1].process = None;
     assert_no_commit(&mut cluster);
     cluster.nodes[0].process = None;
@@ -403,7 +403,7 @@ fn an_emptied_voter_does_not_lower_the_write_quorum() {
 #[test]
 fn a_member_is_safe_to_stop_only_while_the_others_are_a_write_quorum() {
     let mut cluster = Cluster::new(1, 3, 3);
-    let is_safe = |cluster: &Cluster, index| cluster.get_machine(index).find_stop_objection().is_none();
+    let is_safe = |cluster: &Cluster, index| cluster.get_machine(index).find_stop_blocker().is_none();
     cluster.wait_until(2, |cluster| (0..3).all(|index| is_safe(cluster, index)));
     cluster.nodes[2].process = None;
     cluster.run_ticks(ELECTION_TIMEOUT_TICKS + 1);
@@ -484,14 +484,14 @@ fn a_leader_with_a_stalled_sync_steps_down() {
 }
 
 #[test]
-fn an_admitted_follower_whose_log_stalls_is_reported_as_catching_up() {
+fn a_recovered_follower_whose_log_stalls_is_reported_as_catching_up() {
     let mut cluster = Cluster::new(1, 3, 3);
     let get_phase = |cluster: &Cluster| cluster.list_members()[2].phase();
     cluster.nodes[2].log_phase = Some(LogPhase::Syncing);
     cluster.run_ticks(STALLED_FOLLOWER_TICKS - 1);
     assert_eq!(get_phase(&cluster), MemberPhase::Counting);
     cluster.wait_until(ELECTION_TIMEOUT_TICKS, |cluster| get_phase(cluster) == MemberPhase::CatchingUp);
-    assert!(cluster.get_machine(2).is_admitted && cluster.get_machine(1).find_stop_objection().is_some());
+    assert!(cluster.get_machine(2).is_recovered && cluster.get_machine(1).find_stop_blocker().is_some());
     cluster.nodes[2].log_phase = None;
     cluster.wait_until_healthy();
 }
@@ -555,7 +555,7 @@ fn a_member_is_safe_to_stop_only_by_later_answers_of_voters_that_reach_each_othe
         let mut cluster = Cluster::new(1, 3, 3);
         cluster.cut_links = vec![link, (link.1, link.0)];
         cluster.run_ticks(2 * ELECTION_TIMEOUT_TICKS);
-        assert!(cluster.get_machine(unsafe_index).find_stop_objection().is_some(), "link {link:?}");
+        assert!(cluster.get_machine(unsafe_index).find_stop_blocker().is_some(), "link {link:?}");
     }
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.run_ticks(2);
@@ -563,8 +563,8 @@ fn a_member_is_safe_to_stop_only_by_later_answers_of_voters_that_reach_each_othe
         cluster.nodes[2].is_paused = !is_running;
         let serial_number = cluster.get_machine(1).get_serial_number() + 1;
         cluster.run_ticks(2);
-        assert_eq!(cluster.get_machine(1).find_stop_objection(), None);
-        assert_eq!(cluster.get_machine(1).find_stop_objection_since(serial_number).is_none(), is_running);
+        assert_eq!(cluster.get_machine(1).find_stop_blocker(), None);
+        assert_eq!(cluster.get_machine(1).find_stop_blocker_since(serial_number).is_none(), is_running);
     }
 }
 
@@ -577,13 +577,13 @@ fn a_member_is_not_safe_to_stop_if_new_values_need_its_space() {
         full_indexes.iter().for_each(|index| cluster.nodes[*index].is_full = true);
         cluster.run_ticks(3);
         for index in 0..3 {
-            let expected_objection = unsafe_indexes.contains(&index).then(|| {
+            let expected_blocker = unsafe_indexes.contains(&index).then(|| {
                 format!(
                     "too few of the other voters have space for new values; free some on {}",
                     full_indexes[0]
                 )
             });
-            assert_eq!(cluster.get_machine(index).find_stop_objection_since(0), expected_objection);
+            assert_eq!(cluster.get_machine(index).find_stop_blocker_since(0), expected_blocker);
         }
     }
 }
@@ -599,8 +599,8 @@ fn a_member_of_a_busy_group_is_safe_to_stop_only_if_the_index_volumes_of_the_oth
         cluster.step_machine(1, Event::DiskProbeRequested).unwrap();
         let serial_number = cluster.get_machine(1).get_serial_number();
         cluster.run_ticks(3);
-        let objection = cluster.get_machine(1).find_stop_objection_after_probe(serial_number);
-        assert_eq!(objection.is_some(), stalled_index.is_some(), "{stalled_index:?}: {objection:?}");
+        let blocker = cluster.get_machine(1).find_stop_blocker_after_probe(serial_number);
+        assert_eq!(blocker.is_some(), stalled_index.is_some(), "{stalled_index:?}: {blocker:?}");
     }
 }
 
@@ -616,8 +616,8 @@ fn a_member_of_an_idle_group_is_safe_to_stop_only_if_the_others_can_write() {
         cluster.step_machine(1, Event::DiskProbeRequested).unwrap();
         let serial_number = cluster.get_machine(1).get_serial_number();
         cluster.run_ticks(3);
-        let objection = cluster.get_machine(1).find_stop_objection_after_probe(serial_number);
-        assert_eq!(objection.is_some(), stalled_index.is_some(), "{stalled_index:?}: {objection:?}");
+        let blocker = cluster.get_machine(1).find_stop_blocker_after_probe(serial_number);
+        assert_eq!(blocker.is_some(), stalled_index.is_some(), "{stalled_index:?}: {blocker:?}");
         cluster.is_idle = false;
         cluster.wait_for_commit(FAILOVER_TICKS);
         assert_eq!(count_elections(&cluster), 1);

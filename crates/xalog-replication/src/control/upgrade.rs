@@ -8,7 +8,7 @@ use super::{CommandError, Heartbeat, Machine, Membership, Phase};
 
 impl Heartbeat {
     /// Returns why the sender cannot hold a copy of a store with `format`.
-    pub(super) fn find_format_objection(&self, format: u32) -> Option<String> {
+    pub(super) fn find_format_blocker(&self, format: u32) -> Option<String> {
         let Self { min_format, max_format, .. } = *self;
         (!(min_format..=max_format).contains(&format)).then(|| {
             format!(

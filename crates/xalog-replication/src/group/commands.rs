@@ -81,7 +81,7 @@ impl GroupMember {
                 new_id: self.environment.scheduler.generate_random(),
             }),
             ControlRequest::ForceAdmission(()) => {
-                // A claim for the previous process would end the admission if it arrived afterwards.
+                // A claim for the previous process would end the recovered state if it arrived afterwards.
                 let _ =
                     timeout(CLAIM_WAIT_TIMEOUT, self.machine.wait_until(Machine::has_claims_of_all_members))
                         .await;
@@ -205,9 +205,9 @@ impl GroupMember {
             .into_iter()
             .filter(|successor| successor.has_caught_up && holder_addresses.contains(&successor.address))
             .max_by_key(Successor::get_preference);
-        // As a follower, this member may lose its admission to the damage. Unless the others are a quorum, commits then
-        // wait for its repair, which only a successor with the records can complete.
-        let is_needed = self.machine.lock().find_stop_objection().is_some();
+        // As a follower, this member may lose its recovered state to the damage. Unless the others are a quorum,
+        // commits then wait for its repair, which only a successor with the records can complete.
+        let is_needed = self.machine.lock().find_stop_blocker().is_some();
         if (is_needed && holder.is_none()) || !self.unrepaired_segments.lock().insert(segment) {
             return;
         }
@@ -235,8 +235,8 @@ impl GroupMember {
                 // The ablest voter may not be the first to confirm `tip`, but it may also have stalled.
                 if address.is_none() && start_time.elapsed() < LEADERSHIP_TRANSFER_TIMEOUT / 2 {
                     let current_successors = successors.iter().filter(|successor| successor.has_caught_up);
-                    let best_ability = current_successors.map(|successor| successor.ability).max();
-                    successors.retain(|successor| Some(successor.ability) >= best_ability);
+                    let best_eligibility = current_successors.map(|successor| successor.eligibility).max();
+                    successors.retain(|successor| Some(successor.eligibility) >= best_eligibility);
                 }
                 let get_tip = |successor: &Successor| {
                     replicator.state.lock().followers.get(&successor.address)?.confirmed_tip
@@ -261,7 +261,7 @@ impl GroupMember {
             () = sleep(LEADERSHIP_TRANSFER_TIMEOUT) => {}
         }
         let subject = address.map_or("no member is".into(), |address| format!("{address} is not"));
-        fail!(Refused, "{subject} an admitted follower that keeps up and votes; see `xalog members`")
+        fail!(Refused, "{subject} a recovered follower that keeps up and votes; see `xalog members`")
     }
 
     /// Steps down in favor of the voter at `address`, or of the preferred one. The voters then hold an ordinary

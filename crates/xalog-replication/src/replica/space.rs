@@ -261,7 +261,7 @@ impl Replica {
     }
 
     /// Returns the tip, and the one before a discard by this process. They are read together, because a report with
-    /// neither ends the admission.
+    /// neither ends its recovered state.
     pub fn get_tip_or_discarded_tip(&self) -> (Option<LogTip>, Option<LogTip>) {
         match &*self.content.lock() {
             Content::Intact(log) => (log.get_tip(), None),

@@ -32,7 +32,7 @@ struct Format3State {
     version: (u64, u64),
     /// Addresses and IDs: of a group's three members, or of a node's mirrors.
     members: Vec<(String, u64)>,
-    is_admitted: bool,
+    is_recovered: bool,
     /// The mirrors for which a node no longer waits. A promoted mirror lists itself.
     dropped_addresses: Vec<String>,
 }

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
-use xalog_coordinator::{Decision, one_sync::MarkedTransaction};
+use xalog_coordinator::{Decision, one_sync::OneSyncTransaction};
 use xalog_proto::{Request, Xid};
 
 use super::{network::Link, owner::RETRY_DELAY};
@@ -14,7 +14,7 @@ use crate::requests::build_decision;
 struct ManagedBooking {
     manager_xid: Xid,
     /// The XID under which its branches started, and their stores.
-    transaction: MarkedTransaction,
+    transaction: OneSyncTransaction,
     decision: Decision,
 }
 
@@ -29,7 +29,7 @@ impl Manager {
         &self,
         link: &Link,
         manager_xid: &Xid,
-        transaction: &MarkedTransaction,
+        transaction: &OneSyncTransaction,
         requests: Vec<Request>,
     ) -> Decision {
         let log_decision = |decision| {

@@ -8,8 +8,8 @@ use tokio::time::{sleep, timeout};
 use xalog_client::ClientError;
 use xalog_coordinator::{
     Decision, FORMAT_ID, StoreKey,
-    one_sync::{MarkedTransaction, OrderedId, encode_participant_list, excludes_vote},
-    resolver::list_marked_transactions,
+    one_sync::{OneSyncTransaction, OrderedId, encode_participant_list, excludes_vote},
+    resolver::list_one_sync_transactions,
 };
 use xalog_proto::{
     Completion, ExecuteRequest, PrepareRequest, ReleaseOutcomesRequest, Request, Response, Xid,
@@ -38,7 +38,7 @@ pub struct Booking {
     /// Its global transaction ID is also the key that it writes on each of `written_stores`.
     pub xid: Xid,
     pub written_stores: Vec<StoreKey>,
-    /// The XID under which a transaction manager prepares it, unless it is marked.
+    /// The XID under which a transaction manager prepares it, unless it is one-sync.
     pub manager_xid: Option<Xid>,
     /// What the application was told.
     pub reported_decision: Option<Decision>,
@@ -53,7 +53,7 @@ pub struct Owner {
     pub manager: Option<Manager>,
     pub bookings: RefCell<Vec<Booking>>,
     /// The commit records that are not known to be delivered.
-    pub decision_log: RefCell<Vec<MarkedTransaction>>,
+    pub decision_log: RefCell<Vec<OneSyncTransaction>>,
 }
 
 impl Owner {
@@ -83,7 +83,7 @@ impl Owner {
     /// It may also list a running booking, which stands for one of a predecessor that was only paused.
     async fn recover_store(&self, store: StoreKey) {
         for transaction in
-            list_marked_transactions(&self.link, store, Duration::ZERO, 0).await.unwrap_or_default()
+            list_one_sync_transactions(&self.link, store, Duration::ZERO, 0).await.unwrap_or_default()
         {
             if let Ok(decision) = transaction.find_decision(&self.link).await {
                 self.link.cluster.count_event(&format!("the owner's recovery finds {decision}"));
@@ -92,7 +92,7 @@ impl Owner {
         }
     }
 
-    async fn finish_transaction(&self, transaction: &MarkedTransaction, decision: Decision) {
+    async fn finish_transaction(&self, transaction: &OneSyncTransaction, decision: Decision) {
         let request = build_decision(transaction.xid.clone(), decision == Decision::Commit, None);
         let deliver_decision = async |store| {
             while self.link.call_store(store, request.clone()).await.is_err_and(|error| error.is_retryable())
@@ -106,7 +106,7 @@ impl Owner {
         self.release_outcomes(transaction);
     }
 
-    fn release_outcomes(&self, transaction: &MarkedTransaction) {
+    fn release_outcomes(&self, transaction: &OneSyncTransaction) {
         let start_id = transaction.xid.global_transaction_id.clone();
         let request = ReleaseOutcomesRequest {
             format_id: transaction.xid.format_id,
@@ -140,7 +140,7 @@ impl Owner {
         let xid = self.create_xid(booking_index);
         let is_managed = self.manager.is_some() && cluster.choose_index(3) == 0;
         let manager_xid = is_managed.then(|| Xid { format_id: MANAGER_FORMAT_ID, ..xid.clone() });
-        let transaction = MarkedTransaction::create_as_owner(xid.clone(), voters);
+        let transaction = OneSyncTransaction::create_as_owner(xid.clone(), voters);
         self.bookings.borrow_mut().push(Booking {
             xid,
             manager_xid: manager_xid.clone(),
@@ -191,7 +191,7 @@ impl Owner {
 
     async fn call_voters(
         &self,
-        transaction: &MarkedTransaction,
+        transaction: &OneSyncTransaction,
         requests: Vec<Request>,
     ) -> Result<Vec<Response>, ClientError> {
         let calls = transaction.voters.iter().zip(requests);
@@ -201,11 +201,11 @@ impl Owner {
     /// One for each voter. An interactive booking runs its operations first, so that a branch can vote read-only.
     async fn build_vote_requests(
         &self,
-        transaction: &MarkedTransaction,
+        transaction: &OneSyncTransaction,
         written_stores: &[StoreKey],
         manager_xid: &Option<Xid>,
     ) -> Result<Vec<Request>, ClientError> {
-        let (cluster, MarkedTransaction { xid, voters, .. }) = (&self.link.cluster, transaction);
+        let (cluster, OneSyncTransaction { xid, voters, .. }) = (&self.link.cluster, transaction);
         let context =
             if manager_xid.is_some() { Vec::new() } else { encode_participant_list(voters.iter().copied()) };
         let new_xid = manager_xid.clone().map(Box::new);

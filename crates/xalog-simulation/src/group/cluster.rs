@@ -32,7 +32,7 @@ const COPY_ADDRESS: &str = "copy";
 
 pub struct Machine {
     pub disk: SimulatedDisk,
-    /// Taken while it was admitted.
+    /// Taken while it was recovered.
     pub images: Vec<SimulatedDisk>,
     pub process: Option<MemberProcess>,
     /// `None` after it has been removed and stopped.
@@ -42,7 +42,7 @@ pub struct Machine {
     pub is_flapping: bool,
 }
 
-/// A member that has lost data, and is not admitted yet.
+/// A member that has lost data, and is not recovered yet.
 #[derive(Clone, Copy)]
 pub struct Loss {
     pub index: usize,
@@ -160,8 +160,8 @@ impl Group {
         Some(self.machines[index].process.as_ref()?.member.get_report())
     }
 
-    pub fn is_admitted(&self, index: usize) -> bool {
-        self.get_report(index).is_some_and(|report| report.is_admitted)
+    pub fn is_recovered(&self, index: usize) -> bool {
+        self.get_report(index).is_some_and(|report| report.is_recovered)
     }
 
     pub fn list_indexes(&self) -> Vec<usize> {
@@ -262,17 +262,17 @@ impl Group {
         }
         if let Some(report) = self.copy.as_ref().map(|copy| copy.member.get_report()) {
             ensure!(
-                !report.is_admitted && report.role != MemberRole::Leader,
-                "a copy of a member's directory is admitted or elected: {report:?}"
+                !report.is_recovered && report.role != MemberRole::Leader,
+                "a copy of a member's directory is recovered or elected: {report:?}"
             );
         }
         if let Some(loss) = self.loss
             && let Some(report) = self.get_report(loss.index)
-            && report.is_admitted
+            && report.is_recovered
         {
             ensure!(
                 report.last_sequence >= loss.sequence,
-                "a member is admitted without record {}: {report:?}",
+                "a member is recovered without record {}: {report:?}",
                 loss.sequence
             );
             self.loss = None;
@@ -319,7 +319,7 @@ impl Group {
         let members = leader.member.list_members().members;
         let is_current = |index: &usize| {
             let member = members.iter().find(|member| member.address == format_address(*index));
-            self.is_admitted(*index)
+            self.is_recovered(*index)
                 && self.get_report(*index).is_some_and(|report| report.damaged_segment_count == 0)
                 && matches!(
                     member.map(|member| (member.role(), member.phase())),
@@ -353,7 +353,7 @@ impl Group {
         let mut intact_indexes = self.list_indexes();
         intact_indexes.retain(|index| *index != emptied_index);
         for &index in &intact_indexes {
-            if self.get_report(index).is_some_and(|report| !report.is_admitted && report.last_sequence > 0) {
+            if self.get_report(index).is_some_and(|report| !report.is_recovered && report.last_sequence > 0) {
                 self.machines[index].process.as_ref()?.send_command(ControlRequest::ForceAdmission(()));
                 self.record_event("the operator admits a member", index);
             }

@@ -90,7 +90,7 @@ impl Fixture {
         self.isolate_member(RETAINED_INDEX);
         sleep(Duration::from_secs(1)).await;
         self.network.0.lock().cut_links.clear();
-        self.wait_for_admission(RETAINED_INDEX).await;
+        self.wait_until_recovered(RETAINED_INDEX).await;
         self.isolate_member(REMOVED_INDEX);
         commit_value(&self.leader_engine, "row", 1).await;
         (snapshot, listener)
@@ -134,13 +134,13 @@ fn member_that_is_restored_from_a_memory_snapshot_elects_no_leader_without_its_c
 
 /// The restored member has less than it has confirmed, and only the leader knows that.
 #[test]
-fn leader_revokes_the_admission_of_a_member_that_is_restored_from_a_memory_snapshot() {
+fn leader_revokes_the_recovered_state_of_a_member_that_is_restored_from_a_memory_snapshot() {
     run_schedule(async |mut fixture| {
         let (snapshot, listener) = fixture.commit_after_memory_snapshot().await;
         fixture.restore_memory_snapshot(snapshot, listener);
         let deadline = Instant::now() + Duration::from_secs(10);
-        while fixture.get_report(RETAINED_INDEX).is_admitted {
-            assert!(Instant::now() < deadline, "the restored member stays admitted");
+        while fixture.get_report(RETAINED_INDEX).is_recovered {
+            assert!(Instant::now() < deadline, "the restored member stays recovered");
             sleep(Duration::from_millis(1)).await;
         }
     });
@@ -158,7 +158,7 @@ fn group_recovers_from_an_empty_member_and_a_later_restart() {
         fixture.processes[REMOVED_INDEX].pause_tasks();
         sleep(Duration::from_secs(1)).await;
         fixture.restart_process(RETAINED_INDEX);
-        timeout(Duration::from_secs(30), fixture.wait_for_admission(RETAINED_INDEX)).await.unwrap();
+        timeout(Duration::from_secs(30), fixture.wait_until_recovered(RETAINED_INDEX)).await.unwrap();
     });
 }
 
@@ -169,9 +169,9 @@ fn empty_member_and_a_simultaneous_restart_wait_for_the_operator() {
         sleep(Duration::from_secs(5)).await;
         fixture.start_process(REMOVED_INDEX, &SimulatedDisk::new(fixture.seed));
         fixture.restart_process(RETAINED_INDEX);
-        timeout(Duration::from_secs(30), fixture.wait_for_admission(RETAINED_INDEX)).await.unwrap_err();
+        timeout(Duration::from_secs(30), fixture.wait_until_recovered(RETAINED_INDEX)).await.unwrap_err();
         fixture.processes[RETAINED_INDEX].send_command(ControlRequest::ForceAdmission(()));
-        timeout(Duration::from_secs(30), fixture.wait_for_admission(REMOVED_INDEX)).await.unwrap();
+        timeout(Duration::from_secs(30), fixture.wait_until_recovered(REMOVED_INDEX)).await.unwrap();
     });
 }
 
@@ -192,7 +192,7 @@ fn leader_that_steps_down_waits_for_a_file_descriptor() {
 }
 
 #[test]
-fn leader_that_steps_down_stays_admitted_whichever_open_lacks_a_file_descriptor() {
+fn leader_that_steps_down_stays_recovered_whichever_open_lacks_a_file_descriptor() {
     for skip_count in 0.. {
         let was_injected = Cell::new(false);
         run_schedule(async |fixture| {
@@ -207,7 +207,7 @@ fn leader_that_steps_down_stays_admitted_whichever_open_lacks_a_file_descriptor(
             let exit_reason = process.exit_reason.lock().clone();
             assert!(exit_reason.is_none(), "open {skip_count} has ended the former leader: {exit_reason:?}");
             let status = fixture.get_report(LEADER_INDEX);
-            assert!(status.is_admitted, "open {skip_count} has revoked the admission: {status:?}");
+            assert!(status.is_recovered, "open {skip_count} has revoked the recovered state: {status:?}");
         });
         if !was_injected.get() {
             return assert!(skip_count > 10, "the member has opened only {skip_count} files");

@@ -182,7 +182,7 @@ impl Group {
             }
             SaveImage => {
                 let image =
-                    self.is_admitted(index).then(|| self.machines[index].disk.fork(self.random.random()))?;
+                    self.is_recovered(index).then(|| self.machines[index].disk.fork(self.random.random()))?;
                 self.machines[index].images.push(image);
             }
             RestoreImage | EmptyDisk | DamageDisk => {

@@ -3,7 +3,7 @@
 use clap::Args;
 use serde_json::json;
 use xalog_client::Client;
-use xalog_coordinator::{ONE_SYNC_FORMAT_IDS, one_sync::MarkedTransaction};
+use xalog_coordinator::{ONE_SYNC_FORMAT_IDS, one_sync::OneSyncTransaction};
 use xalog_proto::{
     BranchState, CommitRequest, ForgetRequest, GetBranchRequest, ListBranchesRequest, RollbackCondition,
     RollbackRequest, Xid,
@@ -92,7 +92,7 @@ async fn protect_marked_vote(
     let request = GetBranchRequest { xid: Some(xid.clone()) };
     let branch = client.resend_after_failover(|| client.get_branch(request.clone())).await?;
     match &branch.in_doubt {
-        Some(vote) if MarkedTransaction::from_branch(xid, &vote.coordinator_context).is_some() => {
+        Some(vote) if OneSyncTransaction::from_branch(xid, &vote.coordinator_context).is_some() => {
             Err(ExitStatus::Refused.with_message(format!(
                 "{xid} has voted in a one-sync transaction, which is committed only if all of its branches have. \
                  `xalog resolve --watch --endpoints ...` decides it on every store; pass --accept-split-risk \

@@ -107,7 +107,7 @@ fn list_notes(status: &NodeStatus) -> String {
     let mut notes: Vec<String> =
         notes.into_iter().filter(|(name, _)| get_value(name) > 0.0).map(|(_, note)| note).collect();
     if status.state() == NodeState::Blocked {
-        notes.insert(0, "requests wait for the disk or an admitted follower".into());
+        notes.insert(0, "requests wait for the disk or a recovered follower".into());
     }
     let [active_format, max_format] = ["active_format", "max_format"].map(get_value);
     if active_format > 0.0 && active_format < max_format {
@@ -316,7 +316,7 @@ async fn query_members(
 
 async fn check_safe_to_stop(connection: &ConnectionArguments) -> anyhow::Result<()> {
     let address = require_one_address(connection, "--safe-to-stop")?;
-    let reason = connection.create_admin_client()?.fetch_stop_objection().await?;
+    let reason = connection.create_admin_client()?.fetch_stop_blocker().await?;
     if !reason.is_empty() {
         let reason = escape_bytes(reason.as_bytes());
         return Err(ExitStatus::Retryable.with_message(format!("{address} is not safe to stop: {reason}")));

@@ -142,7 +142,7 @@ async fn a_snapshot_of_a_running_single_node_neither_joins_nor_deposes_it() {
     group.members[0].resume().unwrap();
     try_put(&client, "row", "new").await.unwrap();
     group.members[1..].iter_mut().for_each(|member| member.start().unwrap());
-    wait_until("the copy names its objection", async || {
+    wait_until("the copy names its blocker", async || {
         group.run_command(1, &["members", "--timeout=1s"]).stdout.contains("a copy of the other")
     })
     .await;

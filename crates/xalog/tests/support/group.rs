@@ -153,7 +153,7 @@ impl TestGroup {
                 && self.run_command(leader, &["members"]).stdout.matches("counting").count() + 1
                     == self.member_count
         };
-        wait_until("all members are admitted", is_redundant).await;
+        wait_until("all members are recovered", is_redundant).await;
     }
 
     pub async fn connect_to_leader(&self) -> Client {

@@ -428,7 +428,7 @@ impl Cluster {
                     .iter()
                     .any(|node| node.ignores_claims && node.config.process_id == peer.process_id))
         {
-            peer.process_claims.clear();
+            peer.process_identities.clear();
         }
         if let Event::HeartbeatReceived(peer) | Event::HeartbeatAnswered { reply: Ok(peer), .. } = &mut event
             && self.nodes[index].ignores_readiness

@@ -11,14 +11,14 @@ fn start_copy(cluster: &mut Cluster, original_index: usize) {
     cluster.restart_node(COPY_INDEX);
 }
 
-/// Node 1 freezes, its address moves to a copy that the leader admits, and it resumes without a link to anybody.
+/// Node 1 freezes, its address moves to a copy that the leader recovers, and it resumes without a link to anybody.
 fn replace_frozen_follower() -> Cluster {
     let mut cluster = Cluster::new(1, 3, 4);
     cluster.nodes[1].is_paused = true;
     cluster.isolate_node(1);
     start_copy(&mut cluster, 1);
     cluster.routes.extend([0, 2].map(|sender| ((sender, 1), COPY_INDEX)));
-    cluster.wait_until(100, |cluster| cluster.get_machine(COPY_INDEX).is_admitted);
+    cluster.wait_until(100, |cluster| cluster.get_machine(COPY_INDEX).is_recovered);
     cluster.wait_until_healthy();
     cluster
 }
@@ -39,19 +39,19 @@ fn a_copy_of_a_running_sole_voter_does_not_elect_itself() {
     cluster.nodes[COPY_INDEX].config.peer_addresses = vec!["0".into(), "1".into()];
     start_copy(&mut cluster, 0);
     assert_only_first_node_leads(&mut cluster);
-    let objection = cluster.get_machine(COPY_INDEX).find_peer_objection("0").unwrap();
-    assert!(objection.contains("copy of the other"), "{objection}");
+    let blocker = cluster.get_machine(COPY_INDEX).find_peer_blocker("0").unwrap();
+    assert!(blocker.contains("copy of the other"), "{blocker}");
 }
 
 #[test]
-fn a_copy_at_another_address_is_neither_admitted_nor_elected() {
+fn a_copy_at_another_address_is_neither_recovered_nor_elected() {
     let mut cluster = Cluster::new(1, 3, 4);
     cluster.is_idle = true;
     cluster.run_ticks(10);
     cluster.nodes[1].process = None;
     start_copy(&mut cluster, 1);
     cluster.run_ticks(40);
-    assert!(!cluster.get_machine(COPY_INDEX).is_admitted);
+    assert!(!cluster.get_machine(COPY_INDEX).is_recovered);
     cluster.is_idle = false;
     cluster.restart_node(1);
     cluster.wait_until_healthy();
@@ -60,14 +60,14 @@ fn a_copy_at_another_address_is_neither_admitted_nor_elected() {
 }
 
 #[test]
-fn a_replaced_process_loses_its_admission_wherever_its_address_leads() {
+fn a_replaced_process_loses_its_recovered_state_wherever_its_address_leads() {
     for does_address_return in [false, true] {
         let mut cluster = replace_frozen_follower();
         cluster.split_network(&[1, 2]);
         cluster.routes.retain(|(sender, _), _| *sender == 0 || !does_address_return);
         cluster.nodes[1].is_paused = false;
         assert_only_first_node_leads(&mut cluster);
-        assert!(!cluster.get_machine(1).is_admitted);
+        assert!(!cluster.get_machine(1).is_recovered);
     }
 }
 
@@ -114,7 +114,7 @@ fn random_partitions_and_routes_beside_a_copy_leave_one_history() {
     }
 }
 
-/// The original stays admitted, and the leader counts it again once its address returns.
+/// The original stays recovered, and the leader counts it again once its address returns.
 #[test]
 fn a_copy_of_a_voter_that_ignores_claims_gets_no_vote_after_its_address_has_returned() {
     let mut cluster = Cluster::new(1, 3, 4);
@@ -123,10 +123,10 @@ fn a_copy_of_a_voter_that_ignores_claims_gets_no_vote_after_its_address_has_retu
     }
     start_copy(&mut cluster, 1);
     cluster.routes.extend([0, 2].map(|sender| ((sender, 1), COPY_INDEX)));
-    cluster.wait_until(100, |cluster| cluster.get_machine(COPY_INDEX).is_admitted);
+    cluster.wait_until(100, |cluster| cluster.get_machine(COPY_INDEX).is_recovered);
     cluster.routes.clear();
     cluster.run_ticks(5);
-    assert!(cluster.get_machine(1).is_admitted && cluster.get_machine(COPY_INDEX).is_admitted);
+    assert!(cluster.get_machine(1).is_recovered && cluster.get_machine(COPY_INDEX).is_recovered);
     cluster.split_network(&[2, COPY_INDEX]);
     assert_only_first_node_leads(&mut cluster);
 }
@@ -138,10 +138,10 @@ fn a_copy_of_a_downgraded_voter_gets_no_vote_behind_a_one_way_cut() {
     cluster.blocked_connections.extend([(2, 1), (2, COPY_INDEX)]);
     (cluster.nodes[1].ignores_claims, cluster.nodes[1].omits_stop_request) = (true, true);
     cluster.restart_node(1);
-    cluster.wait_until(100, |cluster| cluster.get_machine(1).is_admitted);
+    cluster.wait_until(100, |cluster| cluster.get_machine(1).is_recovered);
     start_copy(&mut cluster, 1);
     cluster.routes.insert((0, 1), COPY_INDEX);
-    cluster.wait_until(100, |cluster| cluster.get_machine(COPY_INDEX).is_admitted);
+    cluster.wait_until(100, |cluster| cluster.get_machine(COPY_INDEX).is_recovered);
     cluster.run_ticks(5);
     cluster.split_network(&[2, COPY_INDEX]);
     cluster.routes.clear();

@@ -1,7 +1,7 @@
 //! `FIRST_MEMBERSHIP`
 
 use super::{cluster::Cluster, *};
-use crate::control::first_membership::PEER_OBJECTION;
+use crate::control::first_membership::PEER_BLOCKER;
 
 fn start_empty_directory(cluster: &mut Cluster, index: usize, peer_indexes: &[usize]) {
     cluster.nodes[index].disk = Disk::default();
@@ -24,7 +24,7 @@ fn a_group_does_not_fill_directories_whose_peers_are_not_its_members() {
         assert!(
             cluster.nodes[index].disk.log.is_empty() && cluster.nodes[index].disk.stored.store_id.is_empty()
         );
-        assert_eq!(cluster.list_members()[index].last_error.as_deref(), Some(PEER_OBJECTION));
+        assert_eq!(cluster.list_members()[index].last_error.as_deref(), Some(PEER_BLOCKER));
         assert!(!cluster.get_machine(0).stored.membership.contains_id(cluster.get_machine(index).stored.id));
     }
 }
@@ -35,7 +35,7 @@ fn a_directory_refuses_a_leader_that_lists_it_without_asking_for_its_peers() {
     start_empty_directory(&mut cluster, 3, &[4]);
     cluster.run_ticks(FAILOVER_TICKS);
     let result = cluster.run_command(cluster.create_addition(3, false));
-    assert_eq!(result, Err(CommandError::Unavailable(format!("3 cannot join: {PEER_OBJECTION}"))));
+    assert_eq!(result, Err(CommandError::Unavailable(format!("3 cannot join: {PEER_BLOCKER}"))));
     // Release 0.3.0 ignores this field.
     let directory = Heartbeat { peer_directories: None, ..cluster.get_machine(3).create_heartbeat() };
     cluster.run_command(Command::AddMember { address: "3".into(), directory, is_learner: false }).unwrap();

@@ -13,7 +13,7 @@ struct Schedule {
     cluster: Cluster,
     /// Earlier states of each node's disk.
     images: Vec<Vec<Disk>>,
-    /// The fault model: one node at a time has lost data, until it is admitted again.
+    /// The fault model: one node at a time has lost data, until it is recovered again.
     lost_index: Option<usize>,
     /// An emptied voter is a dead one, so a further fault may need the operator.
     empties_disks: bool,
@@ -22,10 +22,10 @@ struct Schedule {
 
 impl Schedule {
     fn replace_disk(&mut self, index: usize, disk: Disk) {
-        let is_admitted = |index: usize| {
-            self.cluster.nodes[index].process.as_ref().is_some_and(|process| process.machine.is_admitted)
+        let is_recovered = |index: usize| {
+            self.cluster.nodes[index].process.as_ref().is_some_and(|process| process.machine.is_recovered)
         };
-        if self.lost_index.is_none_or(|lost_index| lost_index == index || is_admitted(lost_index)) {
+        if self.lost_index.is_none_or(|lost_index| lost_index == index || is_recovered(lost_index)) {
             (self.cluster.nodes[index].disk, self.lost_index) = (disk, Some(index));
             self.cluster.restart_node(index);
         }

@@ -102,12 +102,12 @@ fn a_shutdown_demotes_no_silent_voter_if_the_others_are_enough_witnesses() {
     cluster.run_ticks(2 * DEMOTION_TIMEOUT_TICKS);
     stop_node(&mut cluster, 1);
     cluster.restart_node(1);
-    cluster.wait_until(FAILOVER_TICKS, |cluster| cluster.get_machine(1).is_admitted);
+    cluster.wait_until(FAILOVER_TICKS, |cluster| cluster.get_machine(1).is_recovered);
     assert_eq!(list_roles(&cluster), [VotingRole::Voter; 5]);
 }
 
 #[test]
-fn a_former_leader_admits_no_old_disk_of_a_stopped_member_that_the_operator_has_admitted_since() {
+fn a_former_leader_recovers_no_old_disk_of_a_stopped_member_that_the_operator_has_admitted_since() {
     let mut cluster = Cluster::new(1, 3, 3);
     stop_node(&mut cluster, 1);
     let image = cluster.nodes[1].disk.clone();
@@ -121,7 +121,7 @@ fn a_former_leader_admits_no_old_disk_of_a_stopped_member_that_the_operator_has_
     (cluster.nodes[1].disk, cluster.nodes[0].is_paused) = (image, false);
     cluster.restart_node(1);
     assert_no_commit(&mut cluster);
-    assert!(!cluster.get_machine(1).is_admitted);
+    assert!(!cluster.get_machine(1).is_recovered);
     cluster.cut_links.clear();
     cluster.wait_until_healthy();
 }
@@ -135,7 +135,7 @@ fn a_survivor_stops_again_during_its_catch_up_beside_a_silent_voter() {
     cluster.nodes[1].log_phase = Some(LogPhase::Syncing);
     cluster.restart_node(1);
     cluster.run_ticks(FAILOVER_TICKS);
-    assert!(!cluster.get_machine(1).is_admitted);
+    assert!(!cluster.get_machine(1).is_recovered);
     stop_node(&mut cluster, 1);
     cluster.nodes[1].log_phase = None;
     cluster.restart_node(1);
@@ -390,7 +390,7 @@ fn a_voter_with_a_later_promise_is_no_witness() {
     cluster.split_network(&[2]);
     (cluster.nodes[1].disk, cluster.nodes[0].is_paused) = (image, false);
     cluster.restart_node(1);
-    // The claims in the first reply start the readmission again.
+    // The claims in the first reply start the recovery again.
     for _ in 0..2 {
         cluster.run_ticks(FAILOVER_TICKS);
         let event = Event::HeartbeatAnswered {
@@ -403,7 +403,7 @@ fn a_voter_with_a_later_promise_is_no_witness() {
         cluster.step_machine(0, event).unwrap();
     }
     assert_no_commit(&mut cluster);
-    assert!(!cluster.get_machine(1).is_admitted);
+    assert!(!cluster.get_machine(1).is_recovered);
 }
 
 #[test]

@@ -125,7 +125,7 @@ fn idle_leader_is_safe_to_stop_once_a_slow_voter_completes_its_disk_probe() {
             hold.release();
         };
         let member = &fixture.processes[LEADER_INDEX].member;
-        assert_eq!(tokio::join!(member.fetch_stop_objection(true), complete_write).0, None);
+        assert_eq!(tokio::join!(member.fetch_stop_blocker(true), complete_write).0, None);
     });
 }
 
@@ -140,7 +140,7 @@ fn survivors_restart_during_a_refill_that_does_not_end() {
             fixture.restart_process(index);
             fixture.commit_on_leader(&format!("row {index}")).await;
         }
-        assert!(!fixture.get_report(2).is_admitted);
+        assert!(!fixture.get_report(2).is_recovered);
     });
 }
 

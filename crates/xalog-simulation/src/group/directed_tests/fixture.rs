@@ -91,8 +91,8 @@ impl Fixture {
         self.processes[index].member.get_report()
     }
 
-    pub async fn wait_for_admission(&self, index: usize) {
-        while !self.get_report(index).is_admitted {
+    pub async fn wait_until_recovered(&self, index: usize) {
+        while !self.get_report(index).is_recovered {
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -167,7 +167,7 @@ fn assert_tail_is_kept_or_saved(prepare_disk: impl AsyncFn(&mut Fixture, &Simula
                 (
                     has_acknowledged_row(&disk, "segment"),
                     has_acknowledged_row(&disk, "discarded"),
-                    fixture.get_report(LEADER_INDEX).is_admitted
+                    fixture.get_report(LEADER_INDEX).is_recovered
                 ),
                 (is_kept, !is_kept, !is_kept),
                 "seed {}, {batch_count} batches: {:?}",
@@ -231,7 +231,7 @@ fn newer_disk_keeps_its_tail_until_it_has_space_to_save_it() {
                 fixture.seed
             );
             disk.set_capacity(1 << 30);
-            fixture.wait_for_admission(LEADER_INDEX).await;
+            fixture.wait_until_recovered(LEADER_INDEX).await;
             assert!(has_acknowledged_row(&disk, "discarded"), "seed {}", fixture.seed);
         });
     }

@@ -42,7 +42,7 @@ fn a_file_set_does_not_replace_a_lost_head_segment_with_a_shorter_one() {
             sleep(Duration::from_millis(10)).await;
             let status = setup.get_follower_report(0);
             assert!(
-                !status.is_admitted || status.last_sequence >= confirmed_tip.sequence,
+                !status.is_recovered || status.last_sequence >= confirmed_tip.sequence,
                 "{status:?} lacks {confirmed_tip:?}"
             );
         }

@@ -87,7 +87,7 @@ impl Setup {
         let count_followers = || {
             setup.list_followers().iter().filter(|follower| follower.phase() == MemberPhase::Counting).count()
         };
-        setup.wait_until("the admissions", || count_followers() == follower_count).await;
+        setup.wait_until("the recoveries", || count_followers() == follower_count).await;
         setup
     }
 

@@ -64,13 +64,13 @@ async fn start_store(follower_count: usize, is_sealed: bool) -> (Setup, Segment)
     (setup, segment)
 }
 
-/// Restarts the first follower, and commits once a second around its scrub. Fails if it loses its admission.
+/// Restarts the first follower, and commits once a second around its scrub. Fails if it loses its recovered state.
 async fn scrub_follower(setup: &mut Setup) {
     setup.start_follower(0);
-    setup.wait_until("the admission", || setup.get_follower_report(0).is_admitted).await;
+    setup.wait_until("the recovery", || setup.get_follower_report(0).is_recovered).await;
     for step in 0..SCRUB_DURATION.as_millis() / 20 {
         sleep(Duration::from_millis(20)).await;
-        assert!(setup.get_follower_report(0).is_admitted);
+        assert!(setup.get_follower_report(0).is_recovered);
         if step % 50 == 0 && (25..45).contains(&(step / 50)) {
             setup.write_rows([100], None).await;
         }
@@ -85,7 +85,7 @@ fn assert_damage_is_reported(setup: &Setup) {
 }
 
 #[test]
-fn a_follower_stays_admitted_while_a_transfer_beside_commits_repairs_it() {
+fn a_follower_stays_recovered_while_a_transfer_beside_commits_repairs_it() {
     for (is_sealed, damages_header) in [(false, false), (false, true), (true, false), (true, true)] {
         build_runtime().block_on(async {
             let (mut setup, segment) = start_store(1, is_sealed).await;
@@ -187,7 +187,7 @@ fn two_damaged_voters_elect_a_leader_and_are_repaired_when_the_only_intact_copy_
 }
 
 #[test]
-fn damage_after_the_checkpoint_ends_the_admission_only_if_it_stops_a_replay() {
+fn damage_after_the_checkpoint_ends_the_recovered_state_only_if_it_stops_a_replay() {
     for damages_header in [false, true] {
         build_runtime().block_on(async {
             let mut setup = Setup::start(1, CAPACITY).await;
@@ -198,7 +198,7 @@ fn damage_after_the_checkpoint_ends_the_admission_only_if_it_stops_a_replay() {
             damage_batch(&segment, &setup.follower_disks[0], 7);
             sleep(SCRUB_DURATION).await;
             assert_eq!(setup.open_follower_copy().is_err(), damages_header);
-            assert_eq!(setup.get_follower_report(0).is_admitted, !damages_header);
+            assert_eq!(setup.get_follower_report(0).is_recovered, !damages_header);
         });
     }
 }
@@ -251,7 +251,7 @@ fn a_damaged_batch_that_a_stopped_follower_may_have_is_kept() {
         setup.wait_until("the failure", || setup.list_followers()[0].last_error().contains("damaged")).await;
         sleep(SCRUB_DURATION).await;
         assert!(!segment.is_value_intact(&setup.leader_disk, 7));
-        assert!(setup.get_member(LEADER_ADDRESS).get_report().is_admitted);
+        assert!(setup.get_member(LEADER_ADDRESS).get_report().is_recovered);
         setup.start_follower(1);
         setup.wait_for_follower().await;
         setup.audit_follower().await;
@@ -267,7 +267,7 @@ fn an_empty_member_catches_up_past_a_batch_that_is_damaged_on_every_copy() {
             damage_batch(&segment, &setup.leader_disk, 7);
             damage_batch(&segment, &setup.follower_disks[1], 7);
             setup.restart_follower_on(0, SimulatedDisk::new(3));
-            setup.wait_until("the admission", || setup.get_follower_report(0).has_caught_up).await;
+            setup.wait_until("the recovery", || setup.get_follower_report(0).has_caught_up).await;
             assert_eq!(setup.get_follower_report(0).damaged_segment_count, 1);
             assert_eq!(
                 setup.follower_disks[0].read_file(&segment.path),
@@ -289,7 +289,7 @@ fn an_empty_member_refuses_a_damaged_batch_while_the_member_with_the_intact_one_
         sleep(SCRUB_DURATION).await;
         assert!(!setup.follower_disks[2].list_files("/data").contains(&segment.path));
         setup.start_follower(1);
-        setup.wait_until("the admission", || setup.get_follower_report(2).has_caught_up).await;
+        setup.wait_until("the recovery", || setup.get_follower_report(2).has_caught_up).await;
         assert!(segment.is_value_intact(&setup.follower_disks[2], 7));
     });
 }

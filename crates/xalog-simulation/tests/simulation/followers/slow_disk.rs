@@ -265,6 +265,6 @@ fn a_new_follower_has_an_error_during_a_slow_handshake_and_then_joins() {
             let follower = setup.list_followers().remove(1);
             (follower.phase(), follower.last_error) == (MemberPhase::Counting, None)
         };
-        setup.wait_until("the admission", is_counting).await;
+        setup.wait_until("the recovery", is_counting).await;
     });
 }

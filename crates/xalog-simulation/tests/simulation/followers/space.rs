@@ -107,7 +107,7 @@ fn the_only_follower_keeps_its_copy_when_another_process_fills_its_volume() {
     });
 }
 
-/// The restarted follower is not admitted before it has the pending batch, for which it has no space.
+/// The restarted follower is not recovered before it has the pending batch, for which it has no space.
 #[test]
 fn the_only_follower_keeps_its_copy_when_it_restarts_on_a_full_volume() {
     build_runtime().block_on(async {
@@ -134,7 +134,7 @@ fn the_only_follower_keeps_its_copy_when_it_restarts_on_a_full_volume() {
         sleep(Duration::from_secs(60)).await;
         assert_eq!(setup.count_discards(), 0);
         let follower = setup.list_followers().remove(0);
-        assert!(!setup.get_follower_report(0).is_admitted, "{follower:?}");
+        assert!(!setup.get_follower_report(0).is_recovered, "{follower:?}");
         assert!(
             follower.last_error.as_ref().is_some_and(|error| error.contains("free space")),
             "{follower:?}"
@@ -356,7 +356,7 @@ fn a_leader_that_stops_does_not_choose_a_full_follower() {
             setup.follower_disks[full_index].take_free_space();
             sleep(Duration::from_secs(5)).await;
             let leader = setup.get_member(LEADER_ADDRESS);
-            assert_eq!(leader.fetch_stop_objection(true).await, None);
+            assert_eq!(leader.fetch_stop_blocker(true).await, None);
             leader.prepare_shutdown().await;
             assert_ne!(find_leading_follower(&setup).unwrap(), full_index);
         });
@@ -417,9 +417,9 @@ fn a_follower_is_not_safe_to_stop_while_the_other_is_full() {
         let setup = start_with_large_reserves(2).await;
         setup.follower_disks[0].take_free_space();
         sleep(Duration::from_secs(5)).await;
-        assert_eq!(setup.get_member("0").fetch_stop_objection(true).await, None);
-        let objection = setup.get_member("1").fetch_stop_objection(true).await;
-        assert!(objection.as_ref().is_some_and(|reason| reason.ends_with("free some on 0")), "{objection:?}");
+        assert_eq!(setup.get_member("0").fetch_stop_blocker(true).await, None);
+        let blocker = setup.get_member("1").fetch_stop_blocker(true).await;
+        assert!(blocker.as_ref().is_some_and(|reason| reason.ends_with("free some on 0")), "{blocker:?}");
     });
 }
 
@@ -436,11 +436,11 @@ fn a_leader_is_not_safe_to_stop_while_no_follower_has_an_index() {
             setup.start_follower(index);
             sleep(Duration::from_secs(2)).await;
         }
-        let objection = setup.get_member(LEADER_ADDRESS).fetch_stop_objection(true).await;
-        assert!(objection.as_ref().is_some_and(|reason| reason.contains("index")), "{objection:?}");
+        let blocker = setup.get_member(LEADER_ADDRESS).fetch_stop_blocker(true).await;
+        assert!(blocker.as_ref().is_some_and(|reason| reason.contains("index")), "{blocker:?}");
         setup.network.lock().file_delay = Duration::ZERO;
         sleep(Duration::from_secs(200)).await;
-        assert_eq!(setup.get_member(LEADER_ADDRESS).fetch_stop_objection(true).await, None);
+        assert_eq!(setup.get_member(LEADER_ADDRESS).fetch_stop_blocker(true).await, None);
     });
 }
 
@@ -459,7 +459,7 @@ fn a_leader_is_safe_to_stop_if_no_follower_can_store_an_index() {
         }
         let followers = setup.list_followers();
         assert!(followers.iter().all(|follower| follower.last_error.is_some()), "{followers:?}");
-        assert_eq!(setup.get_member(LEADER_ADDRESS).fetch_stop_objection(true).await, None);
+        assert_eq!(setup.get_member(LEADER_ADDRESS).fetch_stop_blocker(true).await, None);
     });
 }
 
@@ -1119,7 +1119,7 @@ fn an_empty_follower_that_lacks_inodes_refuses_its_first_file_set_and_keeps_runn
             assert_eq!(setup.get_exit_reason("1"), None, "with {free_inode_count} free inodes");
             disk.set_max_file_count(10_000);
             let is_counting = || setup.list_followers()[1].phase() == MemberPhase::Counting;
-            setup.wait_until("the admission", is_counting).await;
+            setup.wait_until("the recovery", is_counting).await;
         });
     }
 }
@@ -1167,12 +1167,12 @@ fn values_are_accepted_once_a_follower_with_room_counts_beside_a_full_one() {
         // Between two runs of the leader's monitor.
         sleep(Duration::from_millis(60_020)).await;
         setup.add_follower(1).await;
-        let wait_for_admission = async {
+        let recovery = async {
             while setup.list_followers()[1].phase() != MemberPhase::Counting {
                 sleep(Duration::from_millis(1)).await;
             }
         };
-        setup.wait_for("the admission", wait_for_admission).await;
+        setup.wait_for("the recovery", recovery).await;
         setup.write_rows([1], Some(1)).await;
     });
 }
@@ -1210,7 +1210,7 @@ async fn start_with_discarding_follower() -> Setup {
     setup.network.lock().file_delay = Duration::from_secs(20);
     setup.network.lock().undelayed_index = Some(1);
     setup.overwrite_rows(count_rows(55)).await;
-    setup.wait_until("the discard", || !setup.get_follower_report(0).is_admitted).await;
+    setup.wait_until("the discard", || !setup.get_follower_report(0).is_recovered).await;
     assert!(setup.open_follower_copy().is_err());
     setup
 }

@@ -130,7 +130,7 @@ async fn branches_and_outcomes_stay_with_their_application_across_a_failover_and
         )
     };
     let is_redundant = async || run_command(&["members"]).stdout.matches("counting").count() == 2;
-    wait_until("all members are admitted", is_redundant).await;
+    wait_until("all members are recovered", is_redundant).await;
 
     let create_id = create_series(1);
     let [committed, writer, reader, unused] = [0, 1, 2, 3].map(&create_id);

@@ -29,7 +29,7 @@ impl fmt::Display for Decision {
 /// the manager's log.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum CommitRule {
-    /// The transaction is marked.
+    /// The transaction is one-sync.
     AllVotes,
     /// The log has the transaction's epoch, and no undelivered commit of it.
     LogWithoutCommit,
@@ -124,7 +124,7 @@ impl Answer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Verdict {
+pub(crate) enum Resolution {
     /// A participant shows the manager's decision.
     Proven(Decision),
     /// The votes imply it, provided that the manager can neither request nor withdraw one any more.
@@ -140,7 +140,7 @@ pub(crate) enum Verdict {
     Finished,
 }
 
-impl Verdict {
+impl Resolution {
     pub fn get_decision(self) -> Option<Decision> {
         match self {
             Self::Proven(decision) | Self::Implied(decision) | Self::Heuristic(decision) => Some(decision),
@@ -151,7 +151,7 @@ impl Verdict {
 }
 
 /// `answers` has one item for each participant, `None` for one that has not answered.
-pub(crate) fn weigh_evidence(commit_rule: CommitRule, answers: &[Option<Answer>]) -> Verdict {
+pub(crate) fn weigh_evidence(commit_rule: CommitRule, answers: &[Option<Answer>]) -> Resolution {
     let list_answers = || answers.iter().flatten();
     let list_intact_answers = || list_answers().filter(|answer| !answer.may_have_lost_records);
     let contains = |evidence| list_answers().any(|answer| answer.evidence == evidence);
@@ -160,29 +160,32 @@ pub(crate) fn weigh_evidence(commit_rule: CommitRule, answers: &[Option<Answer>]
     // has lost records may have lost its acknowledgement.
     let is_unacknowledged = list_intact_answers().any(|answer| answer.is_listed);
     if contains(Evidence::Committed) {
-        return Verdict::Proven(Decision::Commit);
+        return Resolution::Proven(Decision::Commit);
     } else if contains_intact(Evidence::RolledBack) || (contains(Evidence::Released) && is_unacknowledged) {
-        return Verdict::Proven(Decision::Rollback);
+        return Resolution::Proven(Decision::Rollback);
     } else if contains_intact(Evidence::NotVoted) {
-        return Verdict::Implied(Decision::Rollback);
+        return Resolution::Implied(Decision::Rollback);
     } else if answers.contains(&None) {
-        return Verdict::Unanswered;
+        return Resolution::Unanswered;
     }
-    let verdict_without_evidence =
-        if list_answers().any(|answer| answer.is_listed) { Verdict::Unprovable } else { Verdict::Finished };
+    let resolution_without_evidence = if list_answers().any(|answer| answer.is_listed) {
+        Resolution::Unprovable
+    } else {
+        Resolution::Finished
+    };
     let would_log_have_commit = commit_rule == CommitRule::LogWithoutCommit && is_unacknowledged;
     if list_answers().any(|answer| answer.may_hide_decision()) && !would_log_have_commit {
-        verdict_without_evidence
+        resolution_without_evidence
     } else if commit_rule == CommitRule::AllVotes {
-        Verdict::Implied(Decision::Commit)
+        Resolution::Implied(Decision::Commit)
     } else if contains(Evidence::Heuristic(Decision::Rollback)) {
-        Verdict::Heuristic(Decision::Rollback)
+        Resolution::Heuristic(Decision::Rollback)
     } else if contains(Evidence::Heuristic(Decision::Commit)) {
-        Verdict::Heuristic(Decision::Commit)
+        Resolution::Heuristic(Decision::Commit)
     } else if commit_rule == CommitRule::LostLog {
-        verdict_without_evidence
+        resolution_without_evidence
     } else {
-        Verdict::PresumedAbort
+        Resolution::PresumedAbort
     }
 }
 
@@ -233,8 +236,8 @@ pub(crate) async fn collect_decision<F: Future<Output = Result<Answer, MissingAn
             }
         }
         return Err(match weigh_evidence(commit_rule, &answers) {
-            Verdict::Finished => Undecided::Finished,
-            Verdict::Unprovable => {
+            Resolution::Finished => Undecided::Finished,
+            Resolution::Unprovable => {
                 let pairs = stores.iter().zip(answers);
                 let pairs = pairs.filter(|(_, answer)| answer.is_some_and(Answer::may_hide_decision));
                 Undecided::Unprovable(pairs.map(|(&store, _)| store).collect())
@@ -267,9 +270,9 @@ mod tests {
     }
 
     #[test]
-    fn verdict_follows_the_evidence_under_each_rule() {
-        use Verdict::*;
-        let cases: [(&[&str], [Verdict; 4]); 16] = [
+    fn resolution_follows_the_evidence_under_each_rule() {
+        use Resolution::*;
+        let cases: [(&[&str], [Resolution; 4]); 16] = [
             (&["prepared", "prepared"], [Implied(Commit), PresumedAbort, Unprovable, PresumedAbort]),
             (&["prepared", "down"], [Unanswered; 4]),
             (&["prepared", "committed restored", "down"], [Proven(Commit); 4]),

@@ -1,6 +1,6 @@
 //! Connects [`crate::one_sync`] to a coordinator's streams and to its table of transactions.
 //!
-//! Once every vote has been requested, a marked transaction leaves the table only with proof of its
+//! Once every vote has been requested, a one-sync transaction leaves the table only with proof of its
 //! outcome. Until then no participant's outcome is released, and no scan rolls a branch back.
 
 use std::{
@@ -17,14 +17,14 @@ use crate::{
     Decision, StoreKey, TransactionError,
     branch_handle::BranchStatus,
     id::MAX_VOTER_COUNT,
-    one_sync::{MarkedTransaction, ResponseResult, Transport, Voter},
+    one_sync::{OneSyncTransaction, ResponseResult, Transport, Voter},
     protocol::branches::{Branch, BranchSet},
-    recovery::resolution::Resolution,
+    recovery::resolution::ResolutionTask,
     resolver::run_resolver,
-    shared::Shared,
+    shared::CoordinatorState,
 };
 
-impl Transport for Shared {
+impl Transport for CoordinatorState {
     fn list_stores(&self) -> Vec<StoreKey> {
         self.stores
             .stores
@@ -67,7 +67,7 @@ impl Transport for Shared {
     }
 }
 
-pub(crate) async fn run_takeover(shared: Arc<Shared>, takeover_timeout: Duration) {
+pub(crate) async fn run_takeover(shared: Arc<CoordinatorState>, takeover_timeout: Duration) {
     let report_decision = |xid: &Xid, decision: Decision| tracing::info!(%xid, %decision, "resolved another coordinator's transaction");
     match run_resolver(&*shared, takeover_timeout, Some(shared.id), &report_decision).await {}
 }
@@ -87,11 +87,11 @@ impl BranchSet {
         self.handles.iter().map(|handle| handle.voter)
     }
 
-    /// Whether the transaction can be marked once it has `branches` too.
+    /// Whether the transaction can commit in one sync once it has `branches` too.
     ///
-    /// A marked transaction that is refused needs a recorded rollback on one participant. If none has space for the
+    /// A one-sync transaction that is refused needs a recorded rollback on one participant. If none has space for the
     /// owner's, only a resolver ends it, with space that the stores keep for deletes. Presumed abort needs no record.
-    pub fn can_be_marked(&self, branches: &[Branch]) -> bool {
+    pub fn can_commit_in_one_sync(&self, branches: &[Branch]) -> bool {
         let nodes = &self.coordinator.get_shared().nodes;
         let refuses_rollbacks = |branch: &Branch| {
             let store = nodes.get(branch.node_index).and_then(|node| node.store.get());
@@ -113,8 +113,8 @@ impl BranchSet {
             .for_each(|flag| flag.store(false, Ordering::Relaxed));
     }
 
-    fn describe_transaction(&self) -> MarkedTransaction {
-        MarkedTransaction::create_as_owner(
+    fn describe_transaction(&self) -> OneSyncTransaction {
+        OneSyncTransaction::create_as_owner(
             self.coordinator.get_id().encode_xid(self.id),
             self.list_voters().collect(),
         )
@@ -122,7 +122,9 @@ impl BranchSet {
 
     /// Whether a resolver could find every vote.
     pub fn may_be_committed(&self) -> bool {
-        self.is_marked && self.vote_request_count > 0 && self.vote_request_count == self.handles.len()
+        self.has_participant_list
+            && self.vote_request_count > 0
+            && self.vote_request_count == self.handles.len()
     }
 
     /// Rolls back unless that is too late, and leaves the rest to recovery.
@@ -132,7 +134,7 @@ impl BranchSet {
             drop(transaction.roll_back_as_owner(shared));
         }
         let mut shard = shared.table.lock_shard(self.id);
-        shard.entries.insert(self.id, shared.start_resolution(self.id, Resolution::Marked(transaction)));
+        shard.entries.insert(self.id, shared.start_resolution(self.id, ResolutionTask::OneSync(transaction)));
     }
 
     /// Tries to roll back after `error`, when every vote has been requested. Returns the decision that holds.
@@ -143,7 +145,7 @@ impl BranchSet {
         let (coordinator, transaction) = (self.coordinator.clone(), self.describe_transaction());
         let (shared, start_time) = (coordinator.get_shared(), Instant::now());
         let decision = transaction.roll_back_as_owner(shared);
-        self.admission.release_keys(shared);
+        self.flow_control.release_keys(shared);
         let Ok(Some(decision)) = timeout(self.get_outcome_timeout(), decision).await else {
             let xid = &transaction.xid;
             return Err(TransactionError::OutcomeUnknown(format!(
@@ -152,7 +154,7 @@ impl BranchSet {
         };
         if decision == Decision::Rollback {
             self.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
-            self.is_marked = false;
+            self.has_participant_list = false;
             shorten_retry_delay(error, start_time.elapsed());
         }
         Ok(decision)

@@ -9,8 +9,8 @@ use crate::{
     TransactionError,
     branch_handle::{BranchHandle, BranchStatus},
     id::TransactionId,
-    scheduling::key_queue::{KeyClaims, KeyUses},
-    shared::Shared,
+    scheduling::key_queue::{KeyReservations, KeyUses},
+    shared::CoordinatorState,
     store::Stream,
     tuning::MAX_HANDSHAKE_WAIT,
 };
@@ -20,7 +20,7 @@ use crate::{
 #[derive(PartialEq)]
 pub(crate) enum FailurePolicy {
     Ignore,
-    /// It does not start. It also rolls back, if it has locks or key claims for a node that responds.
+    /// It does not start. It also rolls back, if it has locks or key reservations for a node that responds.
     Abort {
         /// The nodes that have ended an earlier attempt. A started transaction waits for them, because its own
         /// large request or their distance would end every attempt.
@@ -29,10 +29,10 @@ pub(crate) enum FailurePolicy {
 }
 
 /// [`Self::release_keys`] must be called, also after the future of `wait_for_admission` has been dropped.
-pub(crate) struct Admission {
+pub(crate) struct FlowControl {
     id: TransactionId,
     failure_policy: FailurePolicy,
-    key_claims: KeyClaims,
+    key_reservations: KeyReservations,
 }
 
 fn refuse_unresponsive_node(handle: Option<&BranchHandle>) -> Result<(), TransactionError> {
@@ -43,9 +43,9 @@ fn refuse_unresponsive_node(handle: Option<&BranchHandle>) -> Result<(), Transac
     })
 }
 
-impl Admission {
+impl FlowControl {
     pub fn new(id: TransactionId, failure_policy: FailurePolicy) -> Self {
-        Self { id, failure_policy, key_claims: KeyClaims::None }
+        Self { id, failure_policy, key_reservations: KeyReservations::None }
     }
 
     /// Whether `run_with_retries` runs the transaction.
@@ -53,13 +53,17 @@ impl Admission {
         self.failure_policy != FailurePolicy::Ignore
     }
 
-    fn get_stream<'a>(&self, shared: &'a Shared, handle: &BranchHandle) -> &'a Stream {
+    fn get_stream<'a>(&self, shared: &'a CoordinatorState, handle: &BranchHandle) -> &'a Stream {
         handle.get_store(shared).get_stream(self.id)
     }
 
     /// Otherwise each retry during an outage would cost every other participant a prepare, a rollback and
     /// the wait of whoever needs the same keys.
-    pub fn check_nodes(&self, shared: &Shared, handles: &[BranchHandle]) -> Result<(), TransactionError> {
+    pub fn check_nodes(
+        &self,
+        shared: &CoordinatorState,
+        handles: &[BranchHandle],
+    ) -> Result<(), TransactionError> {
         for handle in handles.iter().filter(|handle| handle.status == BranchStatus::Unsent) {
             if let Some(source) = self.get_stream(shared, handle).client.get_connection_error() {
                 return Err(TransactionError::Node { node_index: handle.node_index, source });
@@ -70,7 +74,7 @@ impl Admission {
 
     fn avoid_unresponsive_nodes(
         &self,
-        shared: &Shared,
+        shared: &CoordinatorState,
         handles: &[BranchHandle],
     ) -> Result<(), TransactionError> {
         if self.failure_policy == FailurePolicy::Ignore || handles.len() == 1 {
@@ -100,7 +104,7 @@ impl Admission {
     /// Fails if the transaction should stop waiting for the handles in `awaited_indexes`.
     pub fn check_awaited_nodes(
         &self,
-        shared: &Shared,
+        shared: &CoordinatorState,
         handles: &[BranchHandle],
         awaited_indexes: impl Iterator<Item = usize>,
     ) -> Result<(), TransactionError> {
@@ -128,7 +132,7 @@ impl Admission {
     /// Only for a transaction that holds no lock. It waits for the windows, and then for its keys.
     pub async fn wait_for_admission(
         &mut self,
-        shared: &Shared,
+        shared: &CoordinatorState,
         handles: &[BranchHandle],
         key_uses: KeyUses,
         priority: u64,
@@ -138,7 +142,7 @@ impl Admission {
             self.check_nodes(shared, handles)?;
         }
         let completion;
-        (self.key_claims, completion) = shared.key_queues.claim_keys(key_uses, priority);
+        (self.key_reservations, completion) = shared.key_queues.reserve_keys(key_uses, priority);
         let Some(completion) = completion else { return Ok(()) };
         let remaining_time = attempt.map_or(Duration::MAX, |attempt| attempt.get_remaining_time());
         let key_timeout = remaining_time.min(shared.options.lock_timeout);
@@ -149,7 +153,7 @@ impl Admission {
     /// Waits at the full window with the oldest waiter. Returns whether it waited.
     async fn wait_for_windows(
         &self,
-        shared: &Shared,
+        shared: &CoordinatorState,
         handles: &[BranchHandle],
         priority: u64,
         attempt: Option<Attempt>,
@@ -193,12 +197,12 @@ impl Admission {
     }
 
     /// Call it once the transaction has all of its locks, so that waiting for it on a node is safe.
-    pub fn release_shared_keys(&mut self, shared: &Shared) {
-        shared.key_queues.release_shared_keys(&mut self.key_claims);
+    pub fn release_shared_keys(&mut self, shared: &CoordinatorState) {
+        shared.key_queues.release_shared_keys(&mut self.key_reservations);
     }
 
     /// Lets other transactions start. May be repeated.
-    pub fn release_keys(&mut self, shared: &Shared) {
-        shared.key_queues.release_keys(&mut self.key_claims);
+    pub fn release_keys(&mut self, shared: &CoordinatorState) {
+        shared.key_queues.release_keys(&mut self.key_reservations);
     }
 }

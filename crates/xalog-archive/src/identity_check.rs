@@ -17,7 +17,7 @@ use crate::{
 /// A live archiver writes a round within this time.
 pub(crate) const TAKEOVER_DELAY: Duration = Duration::from_millis(MAX_POINT_DISTANCE_MS);
 
-pub(crate) enum Admission {
+pub(crate) enum ChainAction {
     ContinuesChain,
     StartsChain,
     /// The store's entry stays as it is.
@@ -33,7 +33,7 @@ pub(crate) struct Takeover {
     has_seen_round: bool,
 }
 
-pub(crate) struct AdmissionRules<'a> {
+pub(crate) struct StoreIdentityCheck<'a> {
     pub options: &'a ArchiverOptions,
     pub previous: &'a Round,
     /// Every store has answered, and has passed the fleet check.
@@ -93,7 +93,7 @@ pub(crate) fn check_same_fleet(
     }
 }
 
-impl AdmissionRules<'_> {
+impl StoreIdentityCheck<'_> {
     /// The flag names a round, so it has no effect once the archive is complete again, or beside a live archiver.
     fn is_change_accepted(&self) -> bool {
         self.options.accepted_change_round_number == Some(self.previous.get_last_complete_number())
@@ -110,11 +110,11 @@ impl AdmissionRules<'_> {
         &self,
         sources: &[StoreSource],
         positions: &[Option<(StoreId, CutStart)>],
-        admissions: &[Admission],
+        actions: &[ChainAction],
     ) -> bool {
         let starts_chain = |store: &StoreEntry| {
-            positions.iter().flatten().zip(admissions).any(|((store_id, _), admission)| {
-                *store_id == store.store_id && matches!(admission, Admission::StartsChain)
+            positions.iter().flatten().zip(actions).any(|((store_id, _), action)| {
+                *store_id == store.store_id && matches!(action, ChainAction::StartsChain)
             })
         };
         (is_any_store_proven(self.previous, sources) || self.is_change_accepted())
@@ -161,24 +161,24 @@ impl AdmissionRules<'_> {
     }
 
     /// Fails for a copy of the archived store.
-    pub async fn admit_store(
+    pub async fn check_store(
         &self,
         source: &mut StoreSource,
         (store_id, position): (StoreId, HistoryPosition),
-    ) -> Result<Admission> {
+    ) -> Result<ChainAction> {
         let Some(store) = self.previous.find_store(store_id) else {
             let reason = "it is added only once every archived store has answered with its archived history";
             return Ok(match self.is_fleet_proven {
-                true => Admission::StartsChain,
-                false => Admission::Deferred(ArchiveError::Store(reason.into())),
+                true => ChainAction::StartsChain,
+                false => ChainAction::Deferred(ArchiveError::Store(reason.into())),
             });
         };
         if store.position.timeline_id != position.timeline_id {
-            return self.admit_timeline(source, store, position.timeline_id);
+            return self.check_timeline(source, store, position.timeline_id);
         }
         source.takeover = None;
         if source.proven_timeline_id == Some(position.timeline_id) {
-            return Ok(Admission::ContinuesChain);
+            return Ok(ChainAction::ContinuesChain);
         }
         // A clone of a disk has the archived position too. A store that has moved has left its archived endpoint.
         if !self.is_change_accepted() && !has_common_address(&store.endpoint, &source.endpoint) {
@@ -187,36 +187,36 @@ impl AdmissionRules<'_> {
                 Ok(EndpointChange::Copied) => return Err(self.describe_second_copy(source, store)),
                 Ok(EndpointChange::Unproven) => {
                     // The flag that admits a move also accepts lost records, so the advice must name those.
-                    return Ok(Admission::Deferred(match source.check_position(store).await {
+                    return Ok(ChainAction::Deferred(match source.check_position(store).await {
                         Ok(()) => self.describe_unproven_move(source, store),
                         Err(ArchiveError::Diverged(reason)) => self.describe_lost_records(&reason),
                         Err(error) => error,
                     }));
                 }
-                Err(error) => return Ok(Admission::Deferred(error)),
+                Err(error) => return Ok(ChainAction::Deferred(error)),
             }
         }
         Ok(match source.confirm_position(store).await {
-            Ok(()) => Admission::ContinuesChain,
-            Err(ArchiveError::Diverged(_)) if self.is_change_accepted() => Admission::StartsChain,
-            Err(ArchiveError::Diverged(reason)) => Admission::Deferred(self.describe_lost_records(&reason)),
-            Err(error) => Admission::Deferred(error),
+            Ok(()) => ChainAction::ContinuesChain,
+            Err(ArchiveError::Diverged(_)) if self.is_change_accepted() => ChainAction::StartsChain,
+            Err(ArchiveError::Diverged(reason)) => ChainAction::Deferred(self.describe_lost_records(&reason)),
+            Err(error) => ChainAction::Deferred(error),
         })
     }
 
-    fn admit_timeline(
+    fn check_timeline(
         &self,
         source: &mut StoreSource,
         store: &StoreEntry,
         timeline_id: u64,
-    ) -> Result<Admission> {
+    ) -> Result<ChainAction> {
         let (store_id, archived_id) = (store.store_id, store.position.timeline_id);
         let change = format!(
             "{} serves store {store_id} on timeline {timeline_id:x}, but --archive has its timeline {archived_id:x}",
             source.endpoint
         );
         let defer =
-            |reason: &str| Ok(Admission::Deferred(ArchiveError::Store(format!("{change}, {reason}"))));
+            |reason: &str| Ok(ChainAction::Deferred(ArchiveError::Store(format!("{change}, {reason}"))));
         if !self.is_change_accepted() {
             if !has_common_address(&store.endpoint, &source.endpoint) {
                 return Err(ArchiveError::InvalidArgument(format!(
@@ -248,12 +248,12 @@ impl AdmissionRules<'_> {
                     *takeover = Takeover { start_time, round_number, has_seen_round: true };
                 }
                 if takeover.start_time.elapsed() < TAKEOVER_DELAY {
-                    return Ok(Admission::AwaitsTakeover);
+                    return Ok(ChainAction::AwaitsTakeover);
                 }
             }
         }
         match self.is_fleet_checked {
-            true => Ok(Admission::StartsChain),
+            true => Ok(ChainAction::StartsChain),
             false => defer("and follows it only after the fleet check"),
         }
     }

@@ -21,6 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .boxed(".xalog.v1.PrepareRequest.new_xid")
         .boxed(".xalog.v1.CommitRequest.expected_vote")
         .boxed(".xalog.v1.RollbackRequest.expected_vote")
+        .boxed(".xalog.v1.Error.failed_condition")
         .boxed(".xalog.v1.Error.holder")
         .boxed(".xalog.v1.Error.members")
         .boxed(".xalog.v1.Scan.log_order")

@@ -24,7 +24,8 @@ use tokio::{
 use tonic::{Code, Status, Streaming, body::Body, client::Grpc, codegen::http};
 use tower::ServiceExt;
 use xalog_proto::{
-    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, PROTOCOL_VERSION, Request, Response,
+    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MIN_PROTOCOL_VERSION, Request,
+    Response,
 };
 
 use crate::{
@@ -336,7 +337,9 @@ impl Connection {
             .into_inner();
         match responses.message().await.map_err(convert_status)?.map(|message| message.reply.into_result()) {
             // It would ignore the request fields that it does not know.
-            Some(Ok(Response::GetStoreInfo(response))) if response.protocol_version < PROTOCOL_VERSION => {
+            Some(Ok(Response::GetStoreInfo(response)))
+                if response.protocol_version < MIN_PROTOCOL_VERSION =>
+            {
                 Err(self.create_not_sent_error(OLD_RELEASE_REASON))
             }
             Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse {

@@ -1,6 +1,6 @@
 //! The errors that requests get.
 
-use xalog_proto::{BranchState, Error, ErrorCode, OverloadLimit};
+use xalog_proto::{BranchState, Error, ErrorCode, FailedCondition, OverloadLimit};
 
 #[derive(Clone)]
 pub struct RequestError {
@@ -34,6 +34,15 @@ impl RequestError {
 
     pub fn from_invalid_argument(message: impl Into<String>) -> Self {
         Self::new(ErrorCode::InvalidArgument, message)
+    }
+
+    /// `field_index` is an index in `Update.fields` or `Get.ranges`.
+    pub fn from_failed_condition(user_key: &[u8], field_index: Option<usize>, message: String) -> Self {
+        let mut refusal = Self::new(ErrorCode::ConditionFailed, message);
+        let field_index = field_index.map(|index| index as u32);
+        refusal.error.failed_condition =
+            Some(Box::new(FailedCondition { key: user_key.into(), field_index }));
+        refusal
     }
 
     /// Refuses a `value` above the limit named `name`.

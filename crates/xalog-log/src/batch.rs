@@ -90,8 +90,9 @@ impl SegmentTag {
 fn get_checksum_mask(format: u32) -> u32 {
     match format {
         ..=4 => 0,
+        5 => 0x3333_3333,
         TEST_FORMAT_VERSION => 0x5555_5555,
-        _ => 0x3333_3333,
+        _ => 0x0F0F_0F0F,
     }
 }
 

@@ -9,7 +9,7 @@ use std::{ops::RangeInclusive, sync::LazyLock};
 use crate::{manifest::Manifest, metadata_file};
 
 /// The newest format of this release.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 /// The oldest format that this release writes. A store of an earlier one gets it with its first write.
 pub const MIN_ACTIVE_FORMAT: u32 = 4;
 /// Stands for the next release's format in tests. Its batches have other header checksums, so a binary without it takes

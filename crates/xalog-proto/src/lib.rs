@@ -32,7 +32,9 @@ pub use xid::ParseXidError;
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
 /// [`GetStoreInfoResponse::protocol_version`] of this release.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
+/// The oldest [`GetStoreInfoResponse::protocol_version`] that a client accepts.
+pub const MIN_PROTOCOL_VERSION: u32 = 1;
 /// The largest encoded request that a node accepts: a 64 MiB branch with its framing.
 pub const MAX_REQUEST_SIZE: usize = 72 << 20;
 /// The longest `global_transaction_id` and the longest `branch_qualifier`, as XA specifies.
@@ -107,10 +109,18 @@ impl operation::Kind {
             Self::Put(put) => Some(&put.key),
             Self::Delete(delete) => Some(&delete.key),
             Self::Increment(increment) => Some(&increment.key),
+            Self::Update(update) => Some(&update.key),
             Self::Add(add) => Some(&add.key),
             Self::Check(check) => Some(&check.key),
             Self::Scan(_) => None,
         }
+    }
+}
+
+impl Update {
+    /// Without an add, the operation only reads.
+    pub fn has_add(&self) -> bool {
+        self.fields.iter().any(|field| matches!(field.kind, Some(field_operation::Kind::Add(_))))
     }
 }
 

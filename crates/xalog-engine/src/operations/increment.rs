@@ -5,7 +5,7 @@ use xalog_proto::{ErrorCode, Increment};
 
 use crate::{
     format::{
-        keys::describe_key,
+        keys::{describe_key, to_user_key},
         records::{ReplacedValue, get_counter_write_size},
     },
     locks::{
@@ -26,7 +26,7 @@ fn refuse_increment(key: &Key, increment: Reservation) -> RequestError {
         increment.minimum.unwrap_or(i64::MIN),
         increment.maximum.unwrap_or(i64::MAX),
     );
-    RequestError::new(ErrorCode::ConditionFailed, message)
+    RequestError::from_failed_condition(to_user_key(key), None, message)
 }
 
 impl OperationExecutor<'_> {

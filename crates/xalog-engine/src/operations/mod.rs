@@ -43,6 +43,7 @@ pub fn estimate_request_memory(operations: &[Operation]) -> usize {
         Some(Kind::Delete(delete)) => delete.key.len(),
         Some(Kind::Add(add)) => add.key.len(),
         Some(Kind::Increment(increment)) => increment.key.len(),
+        Some(Kind::Update(update)) => update.key.len(),
         Some(Kind::Check(check)) => check.key.len() + check.expected_value.as_ref().map_or(0, Vec::len),
         Some(Kind::Scan(scan)) => {
             let cursor_length = scan.log_order.as_ref().map_or(0, |request| request.cursor.len());
@@ -144,6 +145,12 @@ impl<'a> OperationExecutor<'a> {
             .kind
             .ok_or_else(|| RequestError::from_invalid_argument("operation has no kind"))?
         {
+            Kind::Update(_) => {
+                return Err(RequestError::from_invalid_argument("this node does not support Update"));
+            }
+            Kind::Get(get) if !get.ranges.is_empty() => {
+                return Err(RequestError::from_invalid_argument("this node does not support Get.ranges"));
+            }
             Kind::Get(get) => return self.run_get(get).await,
             Kind::Put(put) => {
                 RequestError::check_limit(
@@ -231,10 +238,8 @@ impl<'a> OperationExecutor<'a> {
         let key = self.lock_key(&add.key, LockMode::Exclusive).await?;
         let mut value = self.read_key(&key, true).await?.unwrap_or_else(|| vec![0; 8]);
         let refuse = |reason: String| {
-            RequestError::new(
-                ErrorCode::ConditionFailed,
-                format!("cannot add to key {}: {reason}", describe_key(&key)),
-            )
+            let message = format!("cannot add to key {}: {reason}", describe_key(&key));
+            RequestError::from_failed_condition(&add.key, None, message)
         };
         let length = value.len();
         let counter = value
@@ -260,7 +265,11 @@ impl<'a> OperationExecutor<'a> {
             (_, None) => "is present, but expected_value is unset",
             _ => "differs from expected_value",
         };
-        Err(RequestError::new(ErrorCode::ConditionFailed, format!("key {} {reason}", describe_key(&key))))
+        Err(RequestError::from_failed_condition(
+            &check.key,
+            None,
+            format!("key {} {reason}", describe_key(&key)),
+        ))
     }
 
     /// Fails once the branch has been rolled back by another request or by its timeout.

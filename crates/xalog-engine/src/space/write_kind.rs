@@ -20,8 +20,9 @@ pub enum WriteKind {
 impl WriteKind {
     /// Before any row is looked up, so each delete counts as that of a row.
     pub fn from_operations(operations: &[Operation]) -> Self {
-        let classify = |operation: &Operation| match operation.kind {
+        let classify = |operation: &Operation| match &operation.kind {
             Some(Kind::Put(_) | Kind::Add(_) | Kind::Increment(_)) => Some(Self::StoresValues),
+            Some(Kind::Update(update)) if update.has_add() => Some(Self::StoresValues),
             Some(Kind::Delete(_)) => Some(Self::DeletesRows),
             _ => None,
         };

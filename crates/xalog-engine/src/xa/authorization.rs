@@ -56,6 +56,7 @@ pub fn authorize_operations(permissions: &Permissions, operations: &[Operation])
             Some(Kind::Delete(delete)) => check_key(true, &delete.key),
             Some(Kind::Add(add)) => check_key(true, &add.key),
             Some(Kind::Increment(increment)) => check_key(true, &increment.key),
+            Some(Kind::Update(update)) => check_key(update.has_add(), &update.key),
             // It fails as an invalid argument.
             None => Ok(()),
         };

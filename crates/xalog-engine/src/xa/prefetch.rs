@@ -18,6 +18,7 @@ pub fn find_key_use(operation: &Operation, limits: &Limits) -> Option<(Key, KeyU
         Kind::Get(get) if get.snapshot_id == 0 => (&get.key, KeyUse::GetValue),
         Kind::Add(add) => (&add.key, KeyUse::GetValue),
         Kind::Increment(increment) => (&increment.key, KeyUse::GetValue),
+        Kind::Update(update) => (&update.key, KeyUse::GetValue),
         Kind::Check(check) => (&check.key, KeyUse::GetValue),
         Kind::Put(put) => (&put.key, KeyUse::GetEntry),
         Kind::Delete(delete) => (&delete.key, KeyUse::GetEntry),

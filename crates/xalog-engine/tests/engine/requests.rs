@@ -255,3 +255,17 @@ async fn an_old_disk_marks_itself_stale_for_good() {
     assert_eq!(get_code(old_node.get_store_info(Some(point)).await), ErrorCode::StaleStore);
     assert_eq!(get_code(old_node.lose_power().await.read(get("a")).await), ErrorCode::StaleStore);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_condition_names_its_operation_and_key() {
+    let node = TestNode::create(get_small_options());
+    let check = Kind::Check(xalog_proto::Check { key: "k".into(), expected_value: Some("v".into()) });
+    let add = Kind::Add(xalog_proto::Add { key: "k".into(), delta: -1, minimum: Some(0) });
+    for (index, kind) in [Some(check), Some(add), increment("k", -1).kind].into_iter().enumerate() {
+        let operations = vec![put("other", ""), Operation { kind }];
+        let error = node.start(&index.to_string(), operations, Commit).await.unwrap_err();
+        assert_eq!((error.code(), error.operation_index), (ErrorCode::ConditionFailed, Some(1)));
+        let condition = error.failed_condition.unwrap();
+        assert_eq!((&condition.key[..], condition.field_index), (&b"k"[..], None));
+    }
+}

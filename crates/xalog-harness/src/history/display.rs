@@ -79,6 +79,9 @@ fn write_request(formatter: &mut Formatter<'_>, request: &Request) -> fmt::Resul
             let (key, delta) = (increment.key.escape_ascii(), increment.delta);
             write!(formatter, " increment({key}, {delta}, {:?}, {:?})", increment.minimum, increment.maximum)
         }
+        Kind::Update(update) => {
+            write!(formatter, " update({}, {:?})", update.key.escape_ascii(), update.fields)
+        }
         Kind::Add(add) => write!(formatter, " add({}, {})", add.key.escape_ascii(), add.delta),
         Kind::Check(check) => {
             let expected = format_value(check.expected_value.as_deref());

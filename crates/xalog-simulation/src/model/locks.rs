@@ -30,6 +30,7 @@ impl Lock {
             Kind::Put(put) => (&put.key, LockMode::Exclusive),
             Kind::Delete(delete) => (&delete.key, LockMode::Exclusive),
             Kind::Increment(increment) => (&increment.key, LockMode::Escrow),
+            Kind::Update(update) => (&update.key, LockMode::Escrow),
             Kind::Add(add) => (&add.key, LockMode::Exclusive),
             Kind::Scan(scan) => {
                 let (start_key, end_key) = match resume_key {

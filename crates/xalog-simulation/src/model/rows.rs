@@ -254,6 +254,7 @@ impl<'a> Evaluation<'a> {
                 }
             }
             Kind::Add(add) => result.value = Some(self.run_add(add)?),
+            Kind::Update(_) => return Err(ErrorCode::InvalidArgument),
             Kind::Increment(increment) => self.run_increment(increment)?,
             Kind::Scan(scan) => {
                 result.rows = self.scan_rows(&lock, &reported.rows)?;

@@ -116,19 +116,29 @@ class Xid(_message.Message):
     branch_qualifier: bytes
     def __init__(self, format_id: _Optional[int] = ..., global_transaction_id: _Optional[bytes] = ..., branch_qualifier: _Optional[bytes] = ...) -> None: ...
 
+class ByteRange(_message.Message):
+    __slots__ = ("offset", "length")
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    LENGTH_FIELD_NUMBER: _ClassVar[int]
+    offset: int
+    length: int
+    def __init__(self, offset: _Optional[int] = ..., length: _Optional[int] = ...) -> None: ...
+
 class Get(_message.Message):
-    __slots__ = ("key", "for_update", "read_committed", "last_committed", "snapshot_id")
+    __slots__ = ("key", "for_update", "read_committed", "last_committed", "snapshot_id", "ranges")
     KEY_FIELD_NUMBER: _ClassVar[int]
     FOR_UPDATE_FIELD_NUMBER: _ClassVar[int]
     READ_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     LAST_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
+    RANGES_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     for_update: bool
     read_committed: bool
     last_committed: bool
     snapshot_id: int
-    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ..., read_committed: _Optional[bool] = ..., last_committed: _Optional[bool] = ..., snapshot_id: _Optional[int] = ...) -> None: ...
+    ranges: _containers.RepeatedCompositeFieldContainer[ByteRange]
+    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ..., read_committed: _Optional[bool] = ..., last_committed: _Optional[bool] = ..., snapshot_id: _Optional[int] = ..., ranges: _Optional[_Iterable[_Union[ByteRange, _Mapping]]] = ...) -> None: ...
 
 class Put(_message.Message):
     __slots__ = ("key", "value")
@@ -165,6 +175,42 @@ class Increment(_message.Message):
     minimum: int
     maximum: int
     def __init__(self, key: _Optional[bytes] = ..., delta: _Optional[int] = ..., minimum: _Optional[int] = ..., maximum: _Optional[int] = ...) -> None: ...
+
+class FieldAdd(_message.Message):
+    __slots__ = ("offset", "delta", "minimum", "maximum")
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
+    MINIMUM_FIELD_NUMBER: _ClassVar[int]
+    MAXIMUM_FIELD_NUMBER: _ClassVar[int]
+    offset: int
+    delta: int
+    minimum: int
+    maximum: int
+    def __init__(self, offset: _Optional[int] = ..., delta: _Optional[int] = ..., minimum: _Optional[int] = ..., maximum: _Optional[int] = ...) -> None: ...
+
+class FieldCheck(_message.Message):
+    __slots__ = ("offset", "expected_value")
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_VALUE_FIELD_NUMBER: _ClassVar[int]
+    offset: int
+    expected_value: bytes
+    def __init__(self, offset: _Optional[int] = ..., expected_value: _Optional[bytes] = ...) -> None: ...
+
+class FieldOperation(_message.Message):
+    __slots__ = ("add", "check")
+    ADD_FIELD_NUMBER: _ClassVar[int]
+    CHECK_FIELD_NUMBER: _ClassVar[int]
+    add: FieldAdd
+    check: FieldCheck
+    def __init__(self, add: _Optional[_Union[FieldAdd, _Mapping]] = ..., check: _Optional[_Union[FieldCheck, _Mapping]] = ...) -> None: ...
+
+class Update(_message.Message):
+    __slots__ = ("key", "fields")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    FIELDS_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    fields: _containers.RepeatedCompositeFieldContainer[FieldOperation]
+    def __init__(self, key: _Optional[bytes] = ..., fields: _Optional[_Iterable[_Union[FieldOperation, _Mapping]]] = ...) -> None: ...
 
 class Check(_message.Message):
     __slots__ = ("key", "expected_value")
@@ -209,7 +255,7 @@ class LogOrderResult(_message.Message):
     def __init__(self, next_cursors: _Optional[_Iterable[bytes]] = ..., requires_key_order: _Optional[bool] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment")
+    __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment", "update")
     GET_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -217,6 +263,7 @@ class Operation(_message.Message):
     CHECK_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
     INCREMENT_FIELD_NUMBER: _ClassVar[int]
+    UPDATE_FIELD_NUMBER: _ClassVar[int]
     get: Get
     put: Put
     delete: Delete
@@ -224,7 +271,8 @@ class Operation(_message.Message):
     check: Check
     scan: Scan
     increment: Increment
-    def __init__(self, get: _Optional[_Union[Get, _Mapping]] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., increment: _Optional[_Union[Increment, _Mapping]] = ...) -> None: ...
+    update: Update
+    def __init__(self, get: _Optional[_Union[Get, _Mapping]] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., increment: _Optional[_Union[Increment, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ...) -> None: ...
 
 class KeyValue(_message.Message):
     __slots__ = ("key", "value")
@@ -606,8 +654,16 @@ class LockHolder(_message.Message):
     is_read: bool
     def __init__(self, client_name: _Optional[str] = ..., is_read: _Optional[bool] = ...) -> None: ...
 
+class FailedCondition(_message.Message):
+    __slots__ = ("key", "field_index")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    FIELD_INDEX_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    field_index: int
+    def __init__(self, key: _Optional[bytes] = ..., field_index: _Optional[int] = ...) -> None: ...
+
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested", "holder", "limit", "members", "needs_new_snapshot")
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback", "is_loss_accepted", "is_congested", "holder", "limit", "members", "needs_new_snapshot", "failed_condition")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -626,6 +682,7 @@ class Error(_message.Message):
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     NEEDS_NEW_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    FAILED_CONDITION_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retryable: bool
@@ -644,7 +701,8 @@ class Error(_message.Message):
     limit: OverloadLimit
     members: GroupAddresses
     needs_new_snapshot: bool
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ..., holder: _Optional[_Union[LockHolder, _Mapping]] = ..., limit: _Optional[_Union[OverloadLimit, str]] = ..., members: _Optional[_Union[GroupAddresses, _Mapping]] = ..., needs_new_snapshot: _Optional[bool] = ...) -> None: ...
+    failed_condition: FailedCondition
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ..., is_loss_accepted: _Optional[bool] = ..., is_congested: _Optional[bool] = ..., holder: _Optional[_Union[LockHolder, _Mapping]] = ..., limit: _Optional[_Union[OverloadLimit, str]] = ..., members: _Optional[_Union[GroupAddresses, _Mapping]] = ..., needs_new_snapshot: _Optional[bool] = ..., failed_condition: _Optional[_Union[FailedCondition, _Mapping]] = ...) -> None: ...
 
 class GroupAddresses(_message.Message):
     __slots__ = ("own_address", "voter_addresses", "learner_addresses")

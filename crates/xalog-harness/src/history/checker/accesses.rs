@@ -228,6 +228,7 @@ impl<'h> Collector<'h, '_> {
                     }
                 }
                 Kind::Increment(increment) => access.increment = Some(increment),
+                Kind::Update(_) => unimplemented!("the checker has no model of field updates"),
                 Kind::Scan(scan) => {
                     result.into_iter().for_each(|result| self.add_scan(node, scan, result, &access))
                 }
@@ -337,7 +338,7 @@ pub fn get_lock_mode(kind: &Kind) -> LockMode {
         Kind::Get(get) if get.read_committed => LockMode::ReadCommitted,
         Kind::Scan(scan) if scan.read_committed => LockMode::ReadCommitted,
         Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) => LockMode::Exclusive,
-        Kind::Increment(_) => LockMode::Escrow,
+        Kind::Increment(_) | Kind::Update(_) => LockMode::Escrow,
         Kind::Get(_) | Kind::Check(_) | Kind::Scan(_) => LockMode::Shared,
     }
 }

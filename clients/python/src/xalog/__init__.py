@@ -18,6 +18,7 @@ from xalog._errors import (
     UndeliveredDecisionError,
     XalogError,
 )
+from xalog._operations import OperationBatch
 from xalog._retry import run_with_retries
 from xalog._snapshot import FleetSnapshot, Snapshot
 from xalog._transport import TlsFiles
@@ -39,6 +40,7 @@ __all__ = [
     "InDoubtBranch",
     "LastCommitted",
     "LockConflictError",
+    "OperationBatch",
     "OutcomeUnknownError",
     "PermissionDeniedError",
     "RecoveryList",

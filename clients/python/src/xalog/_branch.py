@@ -3,11 +3,10 @@
 from __future__ import annotations
 
 import functools
-import operator
 import os
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from types import CodeType, TracebackType
 from typing import Concatenate, ParamSpec, TypeVar
 
@@ -22,7 +21,18 @@ from xalog._decisions import (
     send_decision,
 )
 from xalog._errors import AlreadyDecidedError, ErrorCode, OutcomeUnknownError, UnavailableError, XalogError
-from xalog._reader import Reader, check_bytes
+from xalog._operations import (
+    OperationBatch,
+    build_add,
+    build_check,
+    build_delete,
+    build_get,
+    build_increment,
+    build_put,
+    decode_sum,
+    decode_value,
+)
+from xalog._reader import OperationBuilder, Reader
 from xalog._retry import current_retry_state, record_commit, record_rollback
 from xalog._xid import BranchState, Xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
@@ -86,19 +96,15 @@ class _Session(Reader):
 
     def get_for_update(self, key: bytes) -> bytes | None:
         """Like `get`, with an exclusive lock."""
-        return self._read_value(key, for_update=True)
+        return decode_value(self._run_operation(lambda: build_get(key, for_update=True)))
 
     @_abort_on_exception
     def put(self, key: bytes, value: bytes) -> None:
-        self._run_operation(
-            lambda: proto.Operation(
-                put=proto.Put(key=check_bytes("key", key), value=check_bytes("value", value))
-            )
-        )
+        self._run_operation(lambda: build_put(key, value))
 
     @_abort_on_exception
     def delete(self, key: bytes) -> None:
-        self._run_operation(lambda: proto.Operation(delete=proto.Delete(key=check_bytes("key", key))))
+        self._run_operation(lambda: build_delete(key))
 
     @_abort_on_exception
     def add(self, key: bytes, delta: int, *, minimum: int | None = None) -> int:
@@ -106,12 +112,7 @@ class _Session(Reader):
 
         An absent key counts as 0. Raises ConditionFailedError if the sum is below minimum.
         """
-        result = self._run_operation(
-            lambda: proto.Operation(
-                add=proto.Add(key=check_bytes("key", key), delta=operator.index(delta), minimum=minimum)
-            )
-        )
-        return int.from_bytes(result.value, "big", signed=True)
+        return decode_sum(self._run_operation(lambda: build_add(key, delta, minimum)))
 
     @_abort_on_exception
     def increment(
@@ -122,22 +123,26 @@ class _Session(Reader):
         An absent key counts as 0. Raises ConditionFailedError if the sum is outside the bounds whichever of
         those branches commit, and waits as for a lock if that depends on their outcomes.
         """
-        self._run_operation(
-            lambda: proto.Operation(
-                increment=proto.Increment(
-                    key=check_bytes("key", key), delta=operator.index(delta), minimum=minimum, maximum=maximum
-                )
-            )
-        )
+        self._run_operation(lambda: build_increment(key, delta, minimum, maximum))
 
     @_abort_on_exception
     def check(self, key: bytes, expected_value: bytes | None) -> None:
         """Raises ConditionFailedError unless the key holds expected_value, or is absent when that is None."""
-        self._run_operation(
-            lambda: proto.Operation(
-                check=proto.Check(key=check_bytes("key", key), expected_value=expected_value)
-            )
-        )
+        self._run_operation(lambda: build_check(key, expected_value))
+
+    @_abort_on_exception
+    def execute(self, batch: OperationBatch) -> list[bytes | int | None]:
+        """Runs the batch in one round trip, and returns what each operation's own method would.
+
+        The node accepts 100,000 operations in one transaction, whose keys and values have 65 MiB together.
+        """
+        if not isinstance(batch, OperationBatch):
+            raise TypeError(f"batch is {type(batch).__name__}; expected OperationBatch")
+        operations = batch._operations
+        return [
+            decode_sum(result) if operation.HasField("add") else decode_value(result)
+            for operation, result in zip(operations, self._run_operations(lambda: operations), strict=True)
+        ]
 
     def rollback(self) -> None:
         """Rolls back an active branch, and does nothing otherwise.
@@ -164,9 +169,9 @@ class _Session(Reader):
                 self._channel.send_without_waiting(self._build_rollback())
 
     @_abort_on_exception
-    def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
+    def _run_operations(self, build_operations: OperationBuilder) -> Sequence[proto.OperationResult]:
         self._check_active()
-        return self._send_execute(proto.ExecuteRequest(operations=[build_operation()])).results[0]
+        return self._send_execute(proto.ExecuteRequest(operations=build_operations())).results
 
     def _check_active(self) -> None:
         if self._is_inherited():
@@ -304,7 +309,7 @@ class Branch(_Session):
         super().rollback()
 
     @_abort_on_exception
-    def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
+    def _run_operations(self, build_operations: OperationBuilder) -> Sequence[proto.OperationResult]:
         if self._commit_marker.has_read_only_vote() and self.state is BranchState.ACTIVE:
             message = (
                 f"a sibling of XID {self.xid} has voted read-only and released its locks; "
@@ -312,7 +317,7 @@ class Branch(_Session):
                 "or close the voter's client before another transaction reuses the XID"
             )
             raise XalogError(ErrorCode.INVALID_STATE, message)
-        return super()._run_operation(build_operation)
+        return super()._run_operations(build_operations)
 
     def _may_withdraw_vote(self) -> bool:
         may_have_voted = self.state in (BranchState.PREPARED, BranchState.UNKNOWN)

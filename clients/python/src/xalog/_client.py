@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from functools import partial
@@ -15,7 +15,8 @@ from xalog._branch import Branch, Transaction
 from xalog._change_feed import ChangeFeed
 from xalog._channel import Channel
 from xalog._decisions import CommitMarker, resolve_outcome, send_decision
-from xalog._reader import Reader, check_bytes
+from xalog._operations import check_bytes, decode_value
+from xalog._reader import OperationBuilder, Reader
 from xalog._retry import current_retry_state, record_commit
 from xalog._snapshot import DEFAULT_TIMEOUT, FleetSnapshot, Snapshot
 from xalog._transport import TlsFiles
@@ -96,7 +97,7 @@ class Client(Reader):
         """Like `get` with read_committed, but sets has_undecided_write instead of failing for a lock."""
         get = proto.Get(key=check_bytes("key", key), last_committed=True)
         result = self._run_operation(lambda: proto.Operation(get=get))
-        return LastCommitted(result.value if result.HasField("value") else None, result.has_undecided_write)
+        return LastCommitted(decode_value(result), result.has_undecided_write)
 
     def scan_last_committed(
         self, start_key: bytes = b"", end_key: bytes = b"", *, limit: int | None = None, reverse: bool = False
@@ -178,13 +179,13 @@ class Client(Reader):
         """Asks the node for its store ID, as 32 hexadecimal digits."""
         return self._channel.get_store_id()
 
-    def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
+    def _run_operations(self, build_operations: OperationBuilder) -> Sequence[proto.OperationResult]:
         request = proto.ReadRequest(
-            operations=[build_operation()], lock_timeout_ms=self._channel.lock_timeout_ms
+            operations=build_operations(), lock_timeout_ms=self._channel.lock_timeout_ms
         )
         if retry_state := current_retry_state.get():
             request.lock_timeout_ms = min(request.lock_timeout_ms, retry_state.get_remaining_time_ms())
-        return self._channel.call(request, proto.ReadResponse).results[0]
+        return self._channel.call(request, proto.ReadResponse).results
 
 
 def _decode_time(unix_ms: int) -> datetime:

@@ -3,23 +3,39 @@
 from __future__ import annotations
 
 import abc
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 
+from xalog._operations import build_get, decode_value
 from xalog.v1 import xalog_pb2 as proto
+
+OperationBuilder = Callable[[], Sequence[proto.Operation]]
 
 
 class Reader(abc.ABC):
     @abc.abstractmethod
+    def _run_operations(self, build_operations: OperationBuilder) -> Sequence[proto.OperationResult]:
+        """The operations are built inside the call, so that an invalid argument also fails a branch."""
+
     def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
-        """The operation is built inside the call, so that an invalid argument also fails a branch."""
+        return self._run_operations(lambda: [build_operation()])[0]
 
     def get(self, key: bytes, *, read_committed: bool = False) -> bytes | None:
         """Returns the key's value, or None if it is absent.
 
         With read_committed it takes no lock and delays no writer, so this read alone is not serializable.
         """
-        return self._read_value(key, read_committed=read_committed)
+        return decode_value(self._run_operation(lambda: build_get(key, read_committed=read_committed)))
+
+    def get_many(self, keys: Iterable[bytes], *, read_committed: bool = False) -> list[bytes | None]:
+        """Like `get` for each key, in one round trip. Without read_committed, the values are of one instant.
+
+        The node accepts 100,000 keys, whose values have 65 MiB together.
+        """
+        results = self._run_operations(
+            lambda: [build_get(key, read_committed=read_committed) for key in keys]
+        )
+        return [decode_value(result) for result in results]
 
     def scan(
         self,
@@ -64,22 +80,3 @@ class Reader(abc.ABC):
             else:
                 start_key = page.resume_key
             limit = None if limit is None else limit - len(page.rows)
-
-    def _read_value(
-        self, key: bytes, *, for_update: bool = False, read_committed: bool = False
-    ) -> bytes | None:
-        result = self._run_operation(
-            lambda: proto.Operation(
-                get=proto.Get(
-                    key=check_bytes("key", key), for_update=for_update, read_committed=read_committed
-                )
-            )
-        )
-        return result.value if result.HasField("value") else None
-
-
-def check_bytes(name: str, value: object) -> bytes:
-    """protobuf would silently take None for an empty value."""
-    if not isinstance(value, bytes):
-        raise TypeError(f"{name} is {type(value).__name__}; expected bytes")
-    return value

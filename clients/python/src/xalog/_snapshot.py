@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from xalog._channel import Channel, convert_timeout
 from xalog._errors import XalogError
-from xalog._reader import Reader
+from xalog._reader import OperationBuilder, Reader
 from xalog._retry import run_with_retries
 from xalog.v1 import xalog_pb2 as proto
 
@@ -111,15 +111,16 @@ class Snapshot(Reader):
         """From here, `Client.subscribe` has the store's later commits."""
         return self._fleet._positions[self._client._channel]
 
-    def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
-        operation = build_operation()
-        read = operation.get if operation.HasField("get") else operation.scan
-        read.snapshot_id = self._snapshot_id
+    def _run_operations(self, build_operations: OperationBuilder) -> Sequence[proto.OperationResult]:
+        operations = build_operations()
+        for operation in operations:
+            read = operation.get if operation.HasField("get") else operation.scan
+            read.snapshot_id = self._snapshot_id
         self._fleet._renew_if_due()
-        result = self._client._run_operation(lambda: operation)
-        if result.has_undecided_write:
+        results = self._client._run_operations(lambda: operations)
+        if any(result.has_undecided_write for result in results):
             self._fleet.has_undecided_write = True
-        return result
+        return results
 
 
 class _Leases:

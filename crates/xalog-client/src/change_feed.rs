@@ -22,7 +22,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(30);
 pub struct ChangeFeed {
     /// Its `expected_store_id` is set before the first subscription, or for one address by the first response.
     options: ClientOptions,
-    /// Never dropped, because the addresses that members report may be unreachable from here.
+    endpoint: String,
+    /// Only a fleet file replaces them, because the addresses that members report may be unreachable from here.
     configured_addresses: Vec<String>,
     reported_addresses: Vec<String>,
     address: String,
@@ -77,6 +78,7 @@ impl ChangeFeed {
         let (subscription, failures, failure_time, commits, consumed_position) = Default::default();
         let mut feed = Self {
             options,
+            endpoint: endpoint.into(),
             address: addresses[0].clone(),
             configured_addresses: addresses,
             reported_addresses: members.list_reported_addresses(),
@@ -169,6 +171,10 @@ impl ChangeFeed {
             }
             self.subscription = None;
             self.failures.record_failure(address, error)?;
+            if let Some(addresses) = self.options.find_fleet_addresses(&self.endpoint) {
+                self.request.prefers_leader = addresses.len() > 1;
+                self.configured_addresses = addresses;
+            }
             self.address = self.find_next_address(&self.failures);
             if let Some(refusal) =
                 self.failures.find_final_refusal(&self.configured_addresses, &self.reported_addresses)

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use xalog_proto::*;
 
 use crate::{
-    Attempt, ClientError, ClientOptions, ResponseSet,
+    Attempt, ClientError, ClientOptions, FleetFile, ResponseSet,
     connection::{Connection, Phase},
     request_table::PendingRequest,
     response_codec::create_malformed_response_error,
@@ -74,6 +74,17 @@ impl Client {
         let (request_timeout, wait_for_ready) = (options.request_timeout, options.wait_for_ready);
         let owner = Arc::new(ConnectionOwner(Arc::new(Connection::new(endpoint, options)?)));
         Ok(Self { owner, request_timeout, wait_for_ready, stream_number: None })
+    }
+
+    /// A client of the store with this name, which follows the file's addresses and refuses any other store.
+    pub fn from_fleet(
+        fleet_file: &FleetFile,
+        name: &str,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let store =
+            fleet_file.get_endpoint(name).map_err(|error| ClientError::InvalidArgument(error.to_string()))?;
+        Self::new(store.get_endpoint(), options.with_fleet_endpoint(&store))
     }
 
     /// Like [`Self::new`] for the same endpoint, but the first stream uses this client's connection, if

@@ -56,5 +56,6 @@ pub use response_set::ResponseSet;
 pub use retry::{Attempt, run_with_retries};
 pub use snapshot::{Snapshot, create_snapshot_ids};
 pub use transport::Transport;
+pub use xalog_fleet::{Fleet, FleetEndpoint, FleetFile, FleetFileError, FleetStore};
 pub use xalog_proto as proto;
 pub use xalog_tls::{CertificateUsage, Role, TlsContext, TlsFiles, TlsOptions};

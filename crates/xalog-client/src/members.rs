@@ -42,7 +42,7 @@ pub(crate) struct Leader {
 }
 
 struct Addresses {
-    /// Never dropped, because the addresses that members report may be unreachable from here.
+    /// Only a fleet file replaces them, because the addresses that members report may be unreachable from here.
     configured: BTreeSet<String>,
     /// The latest `member_addresses`.
     reported: Vec<String>,
@@ -102,8 +102,17 @@ impl MemberSet {
         self.addresses.borrow().is_group()
     }
 
+    fn reload_addresses(&self) {
+        if let Some(configured) = self.options.find_fleet_addresses(&self.endpoint).map(BTreeSet::from_iter) {
+            self.addresses.send_if_modified(|addresses| {
+                std::mem::replace(&mut addresses.configured, configured) != addresses.configured
+            });
+        }
+    }
+
     /// `None` for a group.
     pub fn get_only_address(&self) -> Option<String> {
+        self.reload_addresses();
         let addresses = self.addresses.borrow();
         addresses.configured.first().filter(|_| !addresses.is_group()).cloned()
     }
@@ -254,6 +263,7 @@ impl MemberSet {
         let (mut probes, mut polled_addresses) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut leaders, mut check_deadline) = (BTreeMap::new(), None);
         loop {
+            self.reload_addresses();
             let addresses = self.list_addresses(store_id);
             for address in &addresses {
                 if polled_addresses.insert(address.clone()) {

@@ -1,5 +1,6 @@
 use std::{fmt, sync::Arc, time::Duration};
 
+use xalog_fleet::FleetEndpoint;
 use xalog_proto::{GetStoreInfoRequest, HistoryPoint};
 use xalog_tls::{TlsContext, TlsOptions};
 
@@ -15,6 +16,8 @@ pub trait HandshakeHook: fmt::Debug + Send + Sync {
 pub struct ClientOptions {
     /// Any other store is refused with `STALE_STORE`. Unset, the first store that answers is pinned.
     pub expected_store_id: Option<Vec<u8>>,
+    /// Set by [`Self::with_fleet_endpoint`].
+    pub fleet_endpoint: Option<FleetEndpoint>,
     /// A point that the node reported earlier. A node whose history lacks it marks itself stale.
     pub known_point: Option<HistoryPoint>,
     /// A node that lacks this client's point refuses only this client. Not for a transaction manager.
@@ -48,6 +51,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             expected_store_id: None,
+            fleet_endpoint: None,
             known_point: None,
             skip_stale_mark: false,
             request_timeout: Duration::from_secs(30),
@@ -62,5 +66,23 @@ impl Default for ClientOptions {
             handshake_hook: None,
             application_name: None,
         }
+    }
+}
+
+impl ClientOptions {
+    /// Refuses any other store. A client of [`FleetEndpoint::get_endpoint`] also follows the file's addresses, whereas
+    /// one of a single member stays with that.
+    pub fn with_fleet_endpoint(self, endpoint: &FleetEndpoint) -> Self {
+        Self {
+            expected_store_id: Some(endpoint.get_store().id.into()),
+            fleet_endpoint: Some(endpoint.clone()),
+            ..self
+        }
+    }
+
+    /// The addresses that a fleet file has now in place of those of `endpoint`.
+    pub(crate) fn find_fleet_addresses(&self, endpoint: &str) -> Option<Vec<String>> {
+        let fleet_endpoint = self.fleet_endpoint.as_ref().filter(|own| own.get_endpoint() == endpoint)?;
+        Some(fleet_endpoint.refresh().get_store().addresses.clone())
     }
 }

@@ -16,7 +16,7 @@ use std::{
 pub use edit::{FleetEditor, edit_fleet_file};
 pub use fleet::{Fleet, FleetStore, check_address, check_store_name};
 pub use parse::ParseError;
-pub use reload::FleetFile;
+pub use reload::{FleetEndpoint, FleetFile};
 
 const MAX_FILE_SIZE: usize = 1 << 20;
 

@@ -114,9 +114,20 @@ impl FleetFile {
         self.0.fleet.borrow().clone()
     }
 
-    pub fn get_store(&self, name: &str) -> Result<FleetStore, FleetFileError> {
+    fn create_endpoint(&self, index: usize) -> FleetEndpoint {
+        let store = self.get_fleet().stores[index].clone();
+        FleetEndpoint { file: self.clone(), index, endpoint: store.format_endpoint(), store }
+    }
+
+    /// One for each of [`Fleet::stores`].
+    pub fn list_endpoints(&self) -> Vec<FleetEndpoint> {
+        (0..self.get_fleet().stores.len()).map(|index| self.create_endpoint(index)).collect()
+    }
+
+    pub fn get_endpoint(&self, name: &str) -> Result<FleetEndpoint, FleetFileError> {
         let fleet = self.get_fleet();
-        fleet.find_by_name(name).cloned().ok_or_else(|| FleetFileError::UnknownStore {
+        let index = fleet.stores.iter().position(|store| store.name == name);
+        index.map(|index| self.create_endpoint(index)).ok_or_else(|| FleetFileError::UnknownStore {
             path: self.0.path.clone(),
             name: name.into(),
             known_names: fleet.describe_names(),
@@ -124,9 +135,40 @@ impl FleetFile {
     }
 
     /// Returns the store at `index` of [`Fleet::stores`], once a reload has added it.
-    pub async fn wait_for_store(&self, index: usize) -> FleetStore {
+    pub async fn wait_for_endpoint(&self, index: usize) -> FleetEndpoint {
         let mut receiver = self.0.fleet.subscribe();
-        let fleet = receiver.wait_for(|fleet| index < fleet.stores.len()).await;
-        fleet.expect("this handle has the sender").stores[index].clone()
+        drop(
+            receiver.wait_for(|fleet| index < fleet.stores.len()).await.expect("this handle has the sender"),
+        );
+        self.create_endpoint(index)
+    }
+}
+
+/// One store of a [`FleetFile`], as it was at one time.
+#[derive(Clone, Debug)]
+pub struct FleetEndpoint {
+    file: FleetFile,
+    index: usize,
+    store: FleetStore,
+    endpoint: String,
+}
+
+impl FleetEndpoint {
+    pub fn get_file(&self) -> &FleetFile {
+        &self.file
+    }
+
+    pub fn get_store(&self) -> &FleetStore {
+        &self.store
+    }
+
+    /// The store's addresses, joined by `+`.
+    pub fn get_endpoint(&self) -> &str {
+        &self.endpoint
+    }
+
+    /// Returns the same store with its present addresses.
+    pub fn refresh(&self) -> Self {
+        self.file.create_endpoint(self.index)
     }
 }

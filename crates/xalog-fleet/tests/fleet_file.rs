@@ -141,8 +141,8 @@ async fn swap_of_a_config_map_is_noticed() {
     symlink("..data/fleet.toml", get_path("fleet.toml")).unwrap();
     let file = FleetFile::open(get_path("fleet.toml")).unwrap();
     publish_version(2);
-    let store = tokio::time::timeout(Duration::from_secs(60), file.wait_for_store(1)).await;
-    assert_eq!(store.unwrap(), create_store(2, &["a:2"]));
+    let store = tokio::time::timeout(Duration::from_secs(60), file.wait_for_endpoint(1)).await;
+    assert_eq!(*store.unwrap().get_store(), create_store(2, &["a:2"]));
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn concurrent_edits_of_a_missing_file_lose_no_store() {
         for number in 1..=16 {
             scope.spawn(move || {
                 put_store(path, create_store(number, &[&format!("a:{number}")])).unwrap();
-                FleetFile::open(path).unwrap().get_store(&format!("s{number}")).unwrap();
+                FleetFile::open(path).unwrap().get_endpoint(&format!("s{number}")).unwrap();
             });
         }
     });

@@ -18,6 +18,8 @@ from xalog._errors import (
     UndeliveredDecisionError,
     XalogError,
 )
+from xalog._fleet import Fleet
+from xalog._fleet_file import FleetFileError
 from xalog._operations import OperationBatch
 from xalog._retry import run_with_retries
 from xalog._snapshot import FleetSnapshot, Snapshot
@@ -33,6 +35,8 @@ __all__ = [
     "CommittedBranch",
     "ConditionFailedError",
     "ErrorCode",
+    "Fleet",
+    "FleetFileError",
     "FleetSnapshot",
     "HeuristicBranch",
     "HeuristicError",

@@ -76,7 +76,8 @@ class ChangeFeed:
         self._channel = channel
         self._connection = connection = channel._connection
         self._timeout = channel.request_timeout
-        self._configured_addresses = connection.members.configured_addresses
+        connection.members.reload_addresses()
+        self._configured_addresses = connection.members.configured_addresses.copy()
         self._reported_addresses: list[str] = []
         self._address = self._configured_addresses[0]
         self._request = feed_pb2.SubscribeRequest(
@@ -204,6 +205,12 @@ class ChangeFeed:
         if self._request.prefers_leader and any(voter_addresses):
             self._reported_addresses = [address for address in voter_addresses if address]
 
+    def _reload_addresses(self) -> None:
+        """Changes the list in place, because the failures share it."""
+        self._connection.members.reload_addresses()
+        self._configured_addresses[:] = self._connection.members.configured_addresses
+        self._request.prefers_leader = len(self._configured_addresses) > 1
+
     def _find_next_address(self, failures: FeedFailures) -> str:
         addresses = {
             *self._configured_addresses,
@@ -253,6 +260,7 @@ class ChangeFeed:
                 self._request.accepts_fragments |= isinstance(failure, ResponseTimeoutError)
             failures.record_failure(self._address, error)
             self._record_members(error.members.voter_addresses)
+            self._reload_addresses()
             self._address = self._find_next_address(failures)
             self._failure_time = self._failure_time or time.monotonic()
             failure_duration = time.monotonic() - self._failure_time

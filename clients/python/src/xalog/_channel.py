@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar, cast
 
 from google.protobuf.message import Message
@@ -50,7 +50,6 @@ class Channel:
         *,
         application_name: str | None,
     ) -> None:
-        self._endpoint = endpoint.strip()
         if store_id is not None and not re.fullmatch("[0-9A-Fa-f]{32}", store_id.strip()):
             raise ValueError(f"store_id {store_id!r} is not 32 hexadecimal digits")
         convert_timeout("request_timeout", request_timeout)
@@ -62,6 +61,14 @@ class Channel:
         self.close = weakref.finalize(self, self._connection.close)
         # The application's own exit handlers may still use the client.
         self.close.atexit = False
+
+    @property
+    def _endpoint(self) -> str:
+        return "+".join(self._connection.members.configured_addresses)
+
+    def set_address_source(self, list_addresses: Callable[[], Sequence[str]]) -> None:
+        """Each later attempt to connect uses its result instead of the endpoint."""
+        self._connection.members.address_source = list_addresses
 
     def get_store_id(self) -> str:
         return self.call(proto.GetStoreInfoRequest(), proto.GetStoreInfoResponse).point.store_id.hex()

@@ -219,6 +219,7 @@ class _Worker:
             # found, the store may be an old copy, and the handshake decides.
             min_incarnation = point.incarnation if connection.attempt_error is None else 0
         while True:
+            members.reload_addresses()
             if members.is_group():
                 channel = self._start_search().find_leader(min_incarnation, self._should_continue)
                 timeout = PROBE_TIMEOUT

@@ -29,12 +29,14 @@ _STORE_CHECK_TIMEOUT = 0.25
 
 class MemberSet:
     def __init__(self, endpoint: str) -> None:
-        # Never dropped, because the addresses that members report may be unreachable from here.
+        # Only a fleet file replaces them, because those that members report may be unreachable from here.
         self.configured_addresses = [address.strip() for address in endpoint.split("+")]
         for address in self.configured_addresses:
             match = re.fullmatch(r"(?:\[[0-9A-Fa-f:.]+\]|[\w.-]+):([0-9]+)", address)
             if not match or not 0 < int(match[1]) < 2**16:
                 raise ValueError(f"endpoint {address!r} does not have the form HOST:PORT")
+        # Returns the addresses in a fleet file. Only a client with a store ID has one.
+        self.address_source: Callable[[], Sequence[str]] | None = None
         self.reported_addresses: Sequence[str] = ()
         # Where the latest search has found the leader.
         self.leader_address = self.configured_addresses[0]
@@ -42,6 +44,10 @@ class MemberSet:
         # from a replaced member to another store, whose epochs are unrelated.
         self.leader_hints: dict[bytes, proto.Error] = {}
         self._has_follower = False
+
+    def reload_addresses(self) -> None:
+        if self.address_source:
+            self.configured_addresses = list(self.address_source())
 
     def is_group(self) -> bool:
         return len(self.configured_addresses) > 1 or bool(self.reported_addresses) or self._has_follower
@@ -153,6 +159,7 @@ class LeaderSearch:
         """Returns a channel that the caller must close, or raises ConnectError."""
         try:
             while time.monotonic() < self._deadline and should_continue():
+                self._members.reload_addresses()
                 for address in self._members.list_addresses(self._store_id):
                     self._send_if_due(self._probes.setdefault(address, _Probe(address)))
                 self._receive_result()

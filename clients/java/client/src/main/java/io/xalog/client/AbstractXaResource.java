@@ -1,8 +1,11 @@
 package io.xalog.client;
 
-import static io.xalog.client.XaErrors.convertBranchFailure;
-import static io.xalog.client.XaErrors.createException;
+import static io.xalog.client.internal.xa.XaErrors.convertBranchFailure;
+import static io.xalog.client.internal.xa.XaErrors.createException;
 
+import io.xalog.client.internal.Failures;
+import io.xalog.client.internal.branch.SessionBranches;
+import io.xalog.client.internal.branch.XaBranch;
 import java.time.Duration;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
@@ -106,7 +109,7 @@ abstract sealed class AbstractXaResource<B extends XaBranch> implements XAResour
             branch = endSuspension(xid, false);
         }
         if (flags == TMFAIL) {
-            branch.markRollbackOnly(XalogException.createRolledBack("XID " + xid + " ended with TMFAIL", true));
+            branch.markRollbackOnly(Failures.createRolledBack("XID " + xid + " ended with TMFAIL", true));
         } else if (flags == TMSUCCESS && branch.getFailure() != null) {
             throw convertBranchFailure(branch);
         }

@@ -1,6 +1,14 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.internal.Failures;
+import io.xalog.client.internal.Store;
+import io.xalog.client.internal.feed.FeedFailures;
+import io.xalog.client.internal.feed.Subscription;
+import io.xalog.client.internal.transport.ChannelFactory;
+import io.xalog.client.internal.transport.LeaderSearch;
+import io.xalog.client.internal.transport.MemberSet;
+import io.xalog.client.internal.transport.StoreConnection;
 import io.xalog.v1.CommittedBranch;
 import io.xalog.v1.SubscribeRequest;
 import io.xalog.v1.SubscribeResponse;
@@ -31,8 +39,8 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
     private static final long RETRY_INTERVAL_MILLIS = 30;
 
-    private final XalogClient client;
-    private final Connection connection;
+    private final Store store;
+    private final StoreConnection connection;
     private final ChannelFactory channelFactory;
     private final List<String> configuredAddresses;
     /** Its position follows commits. */
@@ -51,15 +59,15 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     private volatile Subscription subscription;
     private volatile boolean isClosed;
 
-    ChangeFeed(XalogClient client, Connection connection, ChannelFactory channelFactory,
+    ChangeFeed(Store store, StoreConnection connection, ChannelFactory channelFactory,
             String position, byte[] keyPrefix) {
         if ("".equals(position)) {
             throw new IllegalArgumentException("position is empty");
         }
-        this.client = client;
+        this.store = store;
         this.connection = connection;
         this.channelFactory = channelFactory;
-        configuredAddresses = List.copyOf(new MemberSet(client.getEndpoint()).listAddresses(ByteString.EMPTY));
+        configuredAddresses = List.copyOf(new MemberSet(store.getEndpoint()).listAddresses(ByteString.EMPTY));
         address = configuredAddresses.get(0);
         request.setPosition(position == null ? "" : position).setKeyPrefix(ByteString.copyFrom(keyPrefix))
                 .setPrefersLeader(configuredAddresses.size() > 1).setAcceptsFragments(true);
@@ -122,11 +130,11 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
 
     private synchronized Subscription ensureSubscription() {
         if (isClosed) {
-            throw XalogException.createUnavailable("the change feed is closed", false, null);
+            throw Failures.createUnavailable("the change feed is closed", false, null);
         }
         if (subscription == null) {
             String expectedStoreId =
-                    storeId.isEmpty() ? client.getKnownStoreId() : HexFormat.of().formatHex(storeId.toByteArray());
+                    storeId.isEmpty() ? store.getKnownStoreId() : HexFormat.of().formatHex(storeId.toByteArray());
             subscription = new Subscription(channelFactory.createChannel(address), expectedStoreId, request.build());
         }
         return subscription;
@@ -159,13 +167,13 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
             endSubscription();
             resetFailures();
             Thread.currentThread().interrupt();
-            throw XalogException.createUnavailable("the wait for the change feed was interrupted", false, interruption);
+            throw Failures.createUnavailable("the wait for the change feed was interrupted", false, interruption);
         }
     }
 
     /** Any one address may have passed from a replaced member to another store. */
     private ByteString identifyStore() throws InterruptedException {
-        Duration timeout = client.getNode().getRequestTimeout();
+        Duration timeout = store.getStub().getRequestTimeout();
         long startNanos = System.nanoTime();
         BooleanSupplier shouldContinue =
                 () -> isOpen() && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0;
@@ -211,7 +219,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
 
     private void readFromAnyMember() throws InterruptedException {
         Duration failureDuration = Duration.ofNanos(failureNanos == null ? 0 : System.nanoTime() - failureNanos);
-        Duration requestTimeout = client.getNode().getRequestTimeout();
+        Duration requestTimeout = store.getStub().getRequestTimeout();
         while (isOpen()) {
             try {
                 // Fragments do not reset this, because a link may deliver only some of them within a shorter timeout.

@@ -1,5 +1,9 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.Store;
+import io.xalog.client.internal.branch.Branch;
+import io.xalog.client.internal.branch.BranchTable;
+import io.xalog.client.internal.commit.OneSyncCommit;
 import java.util.List;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -11,12 +15,14 @@ public final class FleetResources {
 
     /** The clients of the resource's fleet. Empty for any other resource. */
     public static List<XalogClient> listFleetClients(XAResource resource) {
-        return resource instanceof FleetXaResource fleetResource ? fleetResource.listFleetClients() : List.of();
+        return resource instanceof FleetXaResource fleetResource
+                ? listClients(fleetResource.listFleetStores()) : List.of();
     }
 
     /** The clients of the stores on which the resource has prepared any branch. Empty for any other resource. */
     public static List<XalogClient> listPreparedClients(XAResource resource) {
-        return resource instanceof FleetXaResource fleetResource ? fleetResource.listPreparedClients() : List.of();
+        return resource instanceof FleetXaResource fleetResource
+                ? listClients(fleetResource.listPreparedStores()) : List.of();
     }
 
     /** Whether a fleet's one-phase commit of managerXid has recently reported an unknown outcome. */
@@ -32,5 +38,9 @@ public final class FleetResources {
     /** A resource that repeats the decision of any fleet's branch, through the registered clients. */
     public static XAResource createReplayResource() {
         return new FleetXaResource(null);
+    }
+
+    private static List<XalogClient> listClients(List<Store> stores) {
+        return stores.stream().map(Store::getClient).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.commit.FleetCoordinator;
 import javax.transaction.xa.XAResource;
 
 /**
@@ -7,10 +8,10 @@ import javax.transaction.xa.XAResource;
  * holds no connection and needs no closing. It serves one transaction at a time and may be reused for the next.
  */
 public final class FleetSession {
-    private final XalogFleet fleet;
+    private final FleetCoordinator fleet;
     private final FleetXaResource resource;
 
-    FleetSession(XalogFleet fleet) {
+    FleetSession(FleetCoordinator fleet) {
         this.fleet = fleet;
         resource = new FleetXaResource(fleet);
     }
@@ -26,7 +27,7 @@ public final class FleetSession {
      * @throws IllegalArgumentException if client is not one of the fleet's
      */
     public XalogSession getSession(XalogClient client) {
-        fleet.checkMembership(client);
-        return new XalogSession(resource, () -> resource.getCurrentBranch().getStoreBranch(client));
+        fleet.checkMembership(client.getStore());
+        return new XalogSession(resource, () -> resource.getCurrentBranch().getStoreBranch(client.getStore()));
     }
 }

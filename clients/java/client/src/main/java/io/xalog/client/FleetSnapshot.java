@@ -1,6 +1,7 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.internal.transport.StoreCall;
 import io.xalog.v1.AdvanceSnapshotRequest;
 import io.xalog.v1.AdvanceSnapshotResponse;
 import io.xalog.v1.CreateSnapshotRequest;
@@ -55,7 +56,8 @@ public final class FleetSnapshot implements AutoCloseable {
         long idleMillis = XalogClient.Builder.checkTimeout("timeout", timeout, 1).toMillis();
         // A read renews the other stores only once the renewal interval has passed. The field is unsigned.
         int timeoutMillis = (int) Math.min(idleMillis + (clients.size() > 1 ? idleMillis / 4 : 0), 0xffff_ffffL);
-        long deadlineNanos = System.nanoTime() + clients.iterator().next().getNode().getRequestTimeout().toNanos();
+        long deadlineNanos =
+                System.nanoTime() + clients.iterator().next().getStore().getStub().getRequestTimeout().toNanos();
         while (true) {
             Map<XalogClient, Long> snapshotIds = new HashMap<>();
             Map<XalogClient, String> positions = new HashMap<>();
@@ -103,14 +105,14 @@ public final class FleetSnapshot implements AutoCloseable {
         snapshots.forEach((client, snapshot) -> {
             ReadRequest.Builder request = ReadRequest.newBuilder()
                     .addOperations(snapshot.convertOperation(Operations.scan(RENEWAL_KEY, RENEWAL_KEY, 0)));
-            client.getNode().startCall(MultiplexRequest.newBuilder().setRead(request)).getResponseAsync();
+            client.getStore().getStub().startCall(MultiplexRequest.newBuilder().setRead(request)).getResponseAsync();
         });
     }
 
     /** Fills snapshotIds even if a store fails, so that the caller can release the others. */
     private static List<ByteString> startSnapshots(List<XalogClient> clients, int timeoutMillis,
             Map<XalogClient, Long> snapshotIds, Map<XalogClient, String> positions) {
-        List<Call> calls = startCalls(clients, MultiplexRequest.newBuilder().setCreateSnapshot(
+        List<StoreCall> calls = startCalls(clients, MultiplexRequest.newBuilder().setCreateSnapshot(
                 CreateSnapshotRequest.newBuilder().setStoreCount(clients.size()).setTimeoutMs(timeoutMillis)));
         List<ByteString> messages = new ArrayList<>();
         XalogException lastFailure = null;
@@ -133,7 +135,7 @@ public final class FleetSnapshot implements AutoCloseable {
     private static List<ByteString> advanceSnapshots(
             List<XalogClient> clients, List<ByteString> messages, Map<XalogClient, String> positions) {
         AdvanceSnapshotRequest.Builder request = AdvanceSnapshotRequest.newBuilder().addAllMessages(messages);
-        List<Call> calls = startCalls(clients, MultiplexRequest.newBuilder().setAdvanceSnapshot(request));
+        List<StoreCall> calls = startCalls(clients, MultiplexRequest.newBuilder().setAdvanceSnapshot(request));
         List<ByteString> nextMessages = new ArrayList<>();
         for (int index = 0; index < calls.size(); index++) {
             AdvanceSnapshotResponse response = calls.get(index).getResponse().getAdvanceSnapshot();
@@ -143,8 +145,8 @@ public final class FleetSnapshot implements AutoCloseable {
         return nextMessages;
     }
 
-    private static List<Call> startCalls(Collection<XalogClient> clients, MultiplexRequest.Builder request) {
-        return clients.stream().map(client -> client.getNode().startCall(request.clone())).toList();
+    private static List<StoreCall> startCalls(Collection<XalogClient> clients, MultiplexRequest.Builder request) {
+        return clients.stream().map(client -> client.getStore().getStub().startCall(request.clone())).toList();
     }
 
     private static List<CompletableFuture<?>> releaseSnapshots(Map<XalogClient, Long> snapshotIds) {
@@ -152,7 +154,7 @@ public final class FleetSnapshot implements AutoCloseable {
         snapshotIds.forEach((client, snapshotId) -> {
             MultiplexRequest.Builder request = MultiplexRequest.newBuilder()
                     .setReleaseSnapshot(ReleaseSnapshotRequest.newBuilder().setSnapshotId(snapshotId));
-            responses.add(client.getNode().startCall(request).getResponseAsync());
+            responses.add(client.getStore().getStub().startCall(request).getResponseAsync());
         });
         return responses;
     }

@@ -1,9 +1,16 @@
 package io.xalog.client;
 
-import static io.xalog.client.XaErrors.convertBranchFailure;
-import static io.xalog.client.XaErrors.convertDecisionFailure;
-import static io.xalog.client.XaErrors.createException;
+import static io.xalog.client.internal.xa.XaErrors.convertBranchFailure;
+import static io.xalog.client.internal.xa.XaErrors.convertDecisionFailure;
+import static io.xalog.client.internal.xa.XaErrors.createException;
 
+import io.xalog.client.internal.Store;
+import io.xalog.client.internal.branch.FleetBranch;
+import io.xalog.client.internal.commit.FleetCoordinator;
+import io.xalog.client.internal.commit.OneSyncCommit;
+import io.xalog.client.internal.recovery.RegisteredStores;
+import io.xalog.client.internal.transport.StoreStub;
+import io.xalog.client.internal.xa.XaDecisions;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
@@ -28,21 +35,21 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
     /** Set on serialization. */
     private String[] storeIds;
     /** Null in a manager's recovery, which then uses storeIds, or else every registered client. */
-    private final transient XalogFleet fleet;
-    private transient volatile List<XalogClient> preparedClients = List.of();
+    private final transient FleetCoordinator fleet;
+    private transient volatile List<Store> preparedStores = List.of();
 
-    FleetXaResource(XalogFleet fleet) {
+    FleetXaResource(FleetCoordinator fleet) {
         this.fleet = fleet;
     }
 
     /** Empty in a manager's recovery. */
-    List<XalogClient> listFleetClients() {
-        return fleet == null ? List.of() : fleet.getClients();
+    List<Store> listFleetStores() {
+        return fleet == null ? List.of() : fleet.getStores();
     }
 
     /** The stores on which this resource has prepared any branch. */
-    List<XalogClient> listPreparedClients() {
-        return preparedClients;
+    List<Store> listPreparedStores() {
+        return preparedStores;
     }
 
     @Override
@@ -68,7 +75,7 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
         return getFleet().getBranchTimeout();
     }
 
-    private XalogFleet getFleet() throws XAException {
+    private FleetCoordinator getFleet() throws XAException {
         if (fleet == null) {
             throw createException(XAException.XAER_PROTO, this + " serves only a manager's recovery");
         }
@@ -93,13 +100,13 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
             branch.unregisterBranch();
             throw isAtomic ? createNoVote(branch) : forbidRetry(branch, XaDecisions.createMixedOutcome(xid));
         }
-        List<XalogClient> clients = branch.listPreparedClients();
-        if (clients.isEmpty()) {
+        List<Store> stores = branch.listPreparedStores();
+        if (stores.isEmpty()) {
             branch.unregisterBranch();
             return XA_RDONLY;
         }
         synchronized (this) {
-            preparedClients = Stream.concat(preparedClients.stream(), clients.stream()).distinct().toList();
+            preparedStores = Stream.concat(preparedStores.stream(), stores.stream()).distinct().toList();
         }
         return XA_OK;
     }
@@ -182,15 +189,15 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
     /** Sends the decision to all stores in parallel, so that one that is down delays no other's. */
     private void decideOnStores(XalogXid xid, FleetBranch branch, boolean isCommit) throws XAException {
         XaDecisions results = new XaDecisions(xid, isCommit, branch != null);
-        List<NodeApi.Decision> decisions = new ArrayList<>();
+        List<StoreStub.Decision> decisions = new ArrayList<>();
         try {
-            List<XalogClient> clients =
-                    branch == null ? listPossibleClients(xid, results) : branch.listPreparedClients();
-            for (XalogClient client : clients) {
-                NodeApi node = client.getNode();
+            List<Store> stores =
+                    branch == null ? listPossibleStores(xid, results) : branch.listPreparedStores();
+            for (Store store : stores) {
+                StoreStub stub = store.getStub();
                 try {
-                    decisions.add(!isCommit ? startRollback(client, xid, branch)
-                            : fleet == null ? node.replayCommit(xid) : node.startCommit(xid));
+                    decisions.add(!isCommit ? startRollback(store, xid, branch)
+                            : fleet == null ? stub.replayCommit(xid) : stub.startCommit(xid));
                 } catch (XalogException failure) {
                     results.addFailure(convertDecisionFailure(failure));
                 }
@@ -207,43 +214,43 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
         }
     }
 
-    private static NodeApi.Decision startRollback(XalogClient client, XalogXid xid, FleetBranch branch) {
-        NodeApi node = client.getNode();
-        return branch == null ? node.startRollback(xid) : node.startRollback(branch.buildRollback(client));
+    private static StoreStub.Decision startRollback(Store store, XalogXid xid, FleetBranch branch) {
+        StoreStub stub = store.getStub();
+        return branch == null ? stub.startRollback(xid) : stub.startRollback(branch.buildRollback(store));
     }
 
     /** The stores that may have a branch which this JVM no longer tracks. Those without a client fail results. */
-    private List<XalogClient> listPossibleClients(XalogXid xid, XaDecisions results) {
+    private List<Store> listPossibleStores(XalogXid xid, XaDecisions results) {
         if (fleet != null || storeIds == null) {
-            return listAllClients();
+            return listAllStores();
         }
-        List<XalogClient> clients = new ArrayList<>();
+        List<Store> stores = new ArrayList<>();
         for (String storeId : storeIds) {
             try {
-                clients.add(OpenClients.choosePermittedClient(OpenClients.getClient(storeId), xid));
+                stores.add(RegisteredStores.choosePermittedStore(RegisteredStores.getStore(storeId), xid));
             } catch (XAException exception) {
                 results.addFailure(exception);
             }
         }
-        return clients;
+        return stores;
     }
 
-    private List<XalogClient> listAllClients() {
-        return fleet == null ? OpenClients.listClients() : fleet.getClients();
+    private List<Store> listAllStores() {
+        return fleet == null ? RegisteredStores.listStores() : fleet.getStores();
     }
 
     @Override
     Stream<XalogXid> listRecoverableXids() {
-        return listAllClients().stream().flatMap(client -> client.getNode().recover().keySet().stream()).distinct();
+        return listAllStores().stream().flatMap(store -> store.getStub().recover().keySet().stream()).distinct();
     }
 
     @Override
     public void forget(Xid managerXid) throws XAException {
         XalogXid xid = convertXid(managerXid);
         XAException firstFailure = null;
-        for (XalogClient client : listAllClients()) {
+        for (Store store : listAllStores()) {
             try {
-                client.getNode().forget(xid);
+                store.getStub().forget(xid);
             } catch (XalogException failure) {
                 firstFailure = firstFailure == null ? convertDecisionFailure(failure) : firstFailure;
             }
@@ -265,7 +272,7 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
 
     private void writeObject(ObjectOutputStream output) throws IOException {
         if (fleet != null) {
-            storeIds = preparedClients.stream().map(XalogClient::getKnownStoreId).toArray(String[]::new);
+            storeIds = preparedStores.stream().map(Store::getKnownStoreId).toArray(String[]::new);
         }
         output.defaultWriteObject();
     }

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.branch.Branch;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.branch.Branch;
+
 /**
  * A transaction on one node, without a transaction manager. Writes are buffered until the next read or the
  * commit. Closing it without a commit rolls it back.

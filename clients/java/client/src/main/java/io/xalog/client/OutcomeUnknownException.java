@@ -14,10 +14,6 @@ public final class OutcomeUnknownException extends XalogException {
 
     private final io.xalog.v1.Xid xid;
 
-    OutcomeUnknownException(XalogXid xid, XalogException cause) {
-        this(xid, cause.getError().getMessage(), cause);
-    }
-
     OutcomeUnknownException(XalogXid xid, String reason, Throwable cause) {
         super(createError(xid, reason), true, cause);
         this.xid = xid.message();

@@ -1,5 +1,8 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.retry.ConcurrencyLimit;
+import io.xalog.client.internal.retry.ObservedTask;
+import io.xalog.client.internal.retry.TransactionAttempt;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,6 +1,18 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.internal.ClassInitializer;
+import io.xalog.client.internal.Store;
+import io.xalog.client.internal.branch.Branch;
+import io.xalog.client.internal.branch.BranchTable;
+import io.xalog.client.internal.commit.OneSyncCommit;
+import io.xalog.client.internal.commit.OutcomeResolver;
+import io.xalog.client.internal.commit.TransactionIds;
+import io.xalog.client.internal.recovery.RegisteredStores;
+import io.xalog.client.internal.transport.ChannelFactory;
+import io.xalog.client.internal.transport.StoreConnection;
+import io.xalog.client.internal.transport.StoreStub;
+import io.xalog.client.internal.transport.TlsFiles;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
 import java.net.InetAddress;
@@ -10,7 +22,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.transaction.xa.Xid;
@@ -23,29 +34,21 @@ import javax.transaction.xa.Xid;
  * snapshot; use {@link #createSnapshot} for that.
  */
 public final class XalogClient extends KeyValueReader implements AutoCloseable {
-    /** "XLOC" in ASCII. */
-    static final int LOCAL_FORMAT_ID = 0x584c4f43;
     private static final int LOCAL_PREFIX_SIZE = 16;
 
-    private final String endpoint;
-    private final ByteString pinnedStoreId;
-    private final Duration branchTimeout;
-    private final boolean usesDeferredLocking;
     private final ChannelFactory channelFactory;
-    private final Connection connection;
-    private final NodeApi node;
+    private final StoreConnection connection;
+    private final StoreStub stub;
+    private final Store store;
     private final byte[] localPrefix = new byte[LOCAL_PREFIX_SIZE];
     private final AtomicLong localSequence = new AtomicLong();
 
     private XalogClient(Builder builder) {
         ClassInitializer.initializeClasses();
-        endpoint = builder.endpoint;
-        pinnedStoreId = builder.storeId;
-        branchTimeout = builder.branchTimeout;
-        usesDeferredLocking = builder.usesDeferredLocking;
         channelFactory = new ChannelFactory(builder.tlsFiles, InetAddress::getAllByName, builder.applicationName);
-        connection = new Connection(endpoint, channelFactory, pinnedStoreId);
-        node = new NodeApi(connection, builder.requestTimeout, builder.lockTimeout);
+        connection = new StoreConnection(builder.endpoint, channelFactory, builder.storeId);
+        stub = new StoreStub(connection, builder.requestTimeout, builder.lockTimeout);
+        store = new Store(this, connection, stub, builder.branchTimeout, builder.usesDeferredLocking);
         new SecureRandom().nextBytes(localPrefix);
     }
 
@@ -56,7 +59,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
 
     /** Creates a session whose XAResource stands for this store alone; see {@link XalogFleet}. Makes no request. */
     public XalogSession createSession() {
-        XalogXaResource resource = new XalogXaResource(this, null);
+        XalogXaResource resource = new XalogXaResource(store, null);
         return new XalogSession(resource, resource::getCurrentBranch);
     }
 
@@ -85,15 +88,15 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
 
     /** Opens the change feed of the keys under keyPrefix, after position, or at the present if that is null. */
     public ChangeFeed subscribe(String position, byte[] keyPrefix) {
-        return new ChangeFeed(this, connection, channelFactory, position, keyPrefix);
+        return new ChangeFeed(store, connection, channelFactory, position, keyPrefix);
     }
 
     /** Begins a transaction on this node alone. Makes no request. */
     public LocalTransaction beginTransaction() {
         ByteBuffer id = ByteBuffer.allocate(LOCAL_PREFIX_SIZE + Long.BYTES);
         id.put(localPrefix).putLong(localSequence.incrementAndGet());
-        XalogXid xid = new XalogXid(LOCAL_FORMAT_ID, id.array(), TransactionIds.createNonce());
-        return new LocalTransaction(new Branch(this, xid, branchTimeout, true));
+        XalogXid xid = new XalogXid(TransactionIds.LOCAL_FORMAT_ID, id.array(), TransactionIds.createNonce());
+        return new LocalTransaction(new Branch(store, xid, store.getBranchTimeout(), true));
     }
 
     /**
@@ -107,70 +110,35 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         XalogXid copy = XalogXid.copyOf(xid);
         // This store alone cannot decide a fleet's transaction.
         return copy.getFormatId() == TransactionIds.FORMAT_ID || OneSyncCommit.findUnknownCommit(copy) != null
-                ? OneSyncCommit.resolveOutcome(copy) : OutcomeResolver.resolveOutcome(node, copy);
+                ? OneSyncCommit.resolveOutcome(copy) : OutcomeResolver.resolveOutcome(stub, copy);
     }
 
     /** Asks the node for its store ID, as 32 hexadecimal digits. */
     public String getStoreId() {
-        return formatStoreId(node.getStoreId());
+        return store.getStoreId();
     }
 
     /** Fails the requests in progress. Prepared branches stay in doubt, and active ones are rolled back. */
     @Override
     public void close() {
-        OpenClients.removeClient(this);
+        RegisteredStores.removeStore(store);
         connection.close();
         channelFactory.close();
-        BranchTable.removeBranches(this);
+        BranchTable.removeBranches(store);
     }
 
     @Override
     public String toString() {
-        return "XalogClient[" + endpoint + "]";
+        return store.toString();
     }
 
     @Override
     List<OperationResult> executeOperations(Supplier<List<Operation>> operations) {
-        return node.read(operations.get());
+        return stub.read(operations.get());
     }
 
-    String getEndpoint() {
-        return endpoint;
-    }
-
-    NodeApi getNode() {
-        return node;
-    }
-
-    Duration getBranchTimeout() {
-        return branchTimeout;
-    }
-
-    boolean usesDeferredLocking() {
-        return usesDeferredLocking;
-    }
-
-    /** Null if the ID is not pinned and no request has been sent. */
-    String getKnownStoreId() {
-        ByteString storeId = connection.getKnownStoreId();
-        return storeId.isEmpty() ? null : formatStoreId(storeId);
-    }
-
-    /** The store's name in a marked context. Empty if the ID is not pinned and no request has been sent. */
-    OptionalLong findStoreKey() {
-        ByteString storeId = connection.getKnownStoreId();
-        return storeId.isEmpty() ? OptionalLong.empty() : OptionalLong.of(MarkedTransaction.Voter.getStoreKey(storeId));
-    }
-
-    /** Depends on the configuration alone, so the answer never changes during a transaction. */
-    boolean isSameNode(XalogClient other) {
-        // Equal IDs are not enough: a restored copy keeps its ID, and a mistyped one is refused only by its node.
-        boolean areBothPinned = !pinnedStoreId.isEmpty() && !other.pinnedStoreId.isEmpty();
-        return endpoint.equals(other.endpoint) && (!areBothPinned || pinnedStoreId.equals(other.pinnedStoreId));
-    }
-
-    private static String formatStoreId(ByteString storeId) {
-        return HexFormat.of().formatHex(storeId.toByteArray());
+    Store getStore() {
+        return store;
     }
 
     /** The configuration of a client. Its methods throw IllegalArgumentException for invalid values. */

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.branch.Branch;
 import java.util.function.Supplier;
 import javax.transaction.xa.XAResource;
 

@@ -1,10 +1,17 @@
 package io.xalog.client;
 
-import static io.xalog.client.XaErrors.convertBranchFailure;
-import static io.xalog.client.XaErrors.convertDecisionFailure;
-import static io.xalog.client.XaErrors.createException;
+import static io.xalog.client.internal.xa.XaErrors.convertBranchFailure;
+import static io.xalog.client.internal.xa.XaErrors.convertDecisionFailure;
+import static io.xalog.client.internal.xa.XaErrors.createException;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.internal.Store;
+import io.xalog.client.internal.branch.Branch;
+import io.xalog.client.internal.branch.BranchTable;
+import io.xalog.client.internal.recovery.RegisteredStores;
+import io.xalog.client.internal.transport.StoreStub;
+import io.xalog.client.internal.xa.SiblingRequests;
+import io.xalog.client.internal.xa.XaDecisions;
 import io.xalog.v1.BranchState;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
@@ -33,29 +40,29 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     /** Set on serialization. */
     private String storeId;
     /** Null after deserialization. */
-    private final transient XalogClient client;
+    private final transient Store store;
     /** Selects the branches that recover lists, by XID and coordinator context. Null selects all. */
     private final transient BiPredicate<XalogXid, ByteString> recoveryFilter;
 
-    XalogXaResource(XalogClient client, BiPredicate<XalogXid, ByteString> recoveryFilter) {
-        this.client = client;
+    XalogXaResource(Store store, BiPredicate<XalogXid, ByteString> recoveryFilter) {
+        this.store = store;
         this.recoveryFilter = recoveryFilter;
     }
 
     @Override
     Branch tryRegisterBranch(XalogXid xid, Duration timeout) throws XAException {
-        Branch branch = new Branch(getClient(), xid, timeout, false);
+        Branch branch = new Branch(getStore(), xid, timeout, false);
         return BranchTable.addBranch(branch) ? branch : null;
     }
 
     @Override
     Branch findBranch(XalogXid xid) throws XAException {
-        return BranchTable.findBranch(getClient(), xid);
+        return BranchTable.findBranch(getStore(), xid);
     }
 
     @Override
     Duration getDefaultTimeout() throws XAException {
-        return getClient().getBranchTimeout();
+        return getStore().getBranchTimeout();
     }
 
     @Override
@@ -113,18 +120,18 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     }
 
     private void commitPrepared(XalogXid xid, Branch branch) throws XAException {
-        NodeApi.Decision decision = branch == null ? startCommitWithoutBranch(xid) : branch.startCommit();
+        StoreStub.Decision decision = branch == null ? startCommitWithoutBranch(xid) : branch.startCommit();
         new XaDecisions(xid, true, branch != null).waitForResults(List.of(decision));
         if (branch != null) {
             SiblingRequests.startCommits(branch);
         }
     }
 
-    private NodeApi.Decision startCommitWithoutBranch(XalogXid xid) throws XAException {
-        NodeApi node = getNode(xid);
-        boolean isRecovery = client == null || recoveryFilter != null;
+    private StoreStub.Decision startCommitWithoutBranch(XalogXid xid) throws XAException {
+        StoreStub stub = getStub(xid);
+        boolean isRecovery = store == null || recoveryFilter != null;
         try {
-            return isRecovery ? node.replayCommit(xid) : node.startCommit(xid);
+            return isRecovery ? stub.replayCommit(xid) : stub.startCommit(xid);
         } catch (XalogException failure) {
             throw convertDecisionFailure(failure);
         }
@@ -162,8 +169,9 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
             return;
         }
         try {
-            NodeApi.Decision decision =
-                    getNode(xid).startRollback(branch == null ? NodeApi.buildRollback(xid) : branch.buildRollback(xid));
+            StoreStub.Decision decision =
+                    getStub(xid)
+                            .startRollback(branch == null ? StoreStub.buildRollback(xid) : branch.buildRollback(xid));
             new XaDecisions(xid, false, branch != null).waitForResults(List.of(decision));
         } catch (XAException exception) {
             if (branch != null && exception.getCause() instanceof XalogException failure) {
@@ -178,8 +186,8 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
         if (recoveryFilter == NO_RECOVERY) {
             return Stream.empty();
         }
-        NodeApi node = getClient().getNode();
-        return (recoveryFilter == null ? node.recover() : node.recoverUnlessSilent()).entrySet().stream()
+        StoreStub stub = getStore().getStub();
+        return (recoveryFilter == null ? stub.recover() : stub.recoverUnlessSilent()).entrySet().stream()
                 .filter(branch -> recoveryFilter == null || recoveryFilter.test(branch.getKey(), branch.getValue()))
                 .map(Map.Entry::getKey);
     }
@@ -188,7 +196,7 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     public void forget(Xid managerXid) throws XAException {
         try {
             XalogXid xid = convertXid(managerXid);
-            getNode(xid).forget(xid);
+            getStub(xid).forget(xid);
         } catch (XalogException failure) {
             throw convertDecisionFailure(failure);
         }
@@ -198,25 +206,25 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     @Override
     public boolean isSameRM(XAResource other) {
         return other == this || other instanceof XalogXaResource resource
-                && client != null && resource.client != null && client.isSameNode(resource.client);
+                && store != null && resource.store != null && store.isSameNode(resource.store);
     }
 
     @Override
     public String toString() {
-        return "XalogXaResource[" + (client == null ? "storeId=" + storeId : client) + "]";
+        return "XalogXaResource[" + (store == null ? "storeId=" + storeId : store) + "]";
     }
 
-    private XalogClient getClient() throws XAException {
-        return client == null ? OpenClients.getClient(storeId) : client;
+    private Store getStore() throws XAException {
+        return store == null ? RegisteredStores.getStore(storeId) : store;
     }
 
-    private NodeApi getNode(XalogXid xid) throws XAException {
-        return (client == null ? OpenClients.choosePermittedClient(getClient(), xid) : client).getNode();
+    private StoreStub getStub(XalogXid xid) throws XAException {
+        return (store == null ? RegisteredStores.choosePermittedStore(getStore(), xid) : store).getStub();
     }
 
     private BranchState getRecordedState(XalogXid xid) throws XAException {
         try {
-            return getNode(xid).getBranch(xid).getState();
+            return getStub(xid).getBranch(xid).getState();
         } catch (XalogException failure) {
             throw convertDecisionFailure(failure);
         }
@@ -232,8 +240,8 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     }
 
     private void writeObject(ObjectOutputStream output) throws IOException {
-        if (client != null) {
-            storeId = client.getKnownStoreId();
+        if (store != null) {
+            storeId = store.getKnownStoreId();
         }
         output.defaultWriteObject();
     }

@@ -10,7 +10,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
-import io.xalog.client.MarkedTransaction.Voter;
+import io.xalog.client.internal.Failures;
+import io.xalog.client.internal.commit.MarkedTransaction;
+import io.xalog.client.internal.commit.MarkedTransaction.Voter;
+import io.xalog.client.internal.commit.TransactionIds;
+import io.xalog.client.internal.recovery.RegisteredStores;
+import io.xalog.client.internal.recovery.SiblingResolver;
+import io.xalog.client.internal.xa.BranchContext;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.BranchState;
@@ -158,7 +164,7 @@ class AccessRulesTest extends NodeFixture {
     }
 
     private static void sendVote(XalogClient target, XalogXid orderedXid, byte[] key, ByteString context) {
-        assertTrue(target.getNode().startExecute(ExecuteRequest.newBuilder().setXid(orderedXid.message())
+        assertTrue(getStub(target).startExecute(ExecuteRequest.newBuilder().setXid(orderedXid.message())
                 .addOperations(Operations.put(key, VALUE)).setCompletion(Completion.COMPLETION_PREPARE)
                 .setCoordinatorContext(context)).getResponse().hasExecute());
     }
@@ -169,13 +175,13 @@ class AccessRulesTest extends NodeFixture {
         assertFinalValue(clients, null);
         XalogXid orderedXid = new TransactionIds(System::currentTimeMillis).createId().encodeXid();
         sendVote(clients.get(0), orderedXid, KEY, ByteString.EMPTY);
-        List<Voter> voters = List.of(new Voter(clients.get(0).getNode().getHistoryPoint()));
+        List<Voter> voters = List.of(new Voter(getStub(clients.get(0)).getHistoryPoint()));
         sendVote(connectClients("inventory").get(1), orderedXid, OTHER_KEY,
                 new MarkedTransaction(orderedXid, voters).encodeContext());
         closeAfterTest(new XalogFleet(clients));
-        waitUntil("the resolver has acted", () -> clients.get(0).getNode().recover().isEmpty()
+        waitUntil("the resolver has acted", () -> getStub(clients.get(0)).recover().isEmpty()
                 || Files.readString(directory.resolve("a/node.log")).contains("expected_vote"));
-        assertEquals(1, clients.get(0).getNode().recover().size());
+        assertEquals(1, getStub(clients.get(0)).recover().size());
     }
 
     @Test
@@ -183,7 +189,7 @@ class AccessRulesTest extends NodeFixture {
         List<XalogClient> clients = connectClients("billing");
         assertFinalValue(clients, null);
         XalogXid orderedXid = new TransactionIds(System::currentTimeMillis).createId().encodeXid();
-        List<Voter> voters = clients.stream().map(target -> new Voter(target.getNode().getHistoryPoint())).toList();
+        List<Voter> voters = clients.stream().map(target -> new Voter(getStub(target).getHistoryPoint())).toList();
         ByteString context = new MarkedTransaction(orderedXid, voters).encodeContext();
         for (XalogClient target : clients) {
             sendVote(target, orderedXid, KEY, context);
@@ -192,7 +198,7 @@ class AccessRulesTest extends NodeFixture {
         closeAfterTest(new XalogFleet(connectClients("inventory")));
         waitUntil("the other application's resolver is refused",
                 () -> Files.readString(directory.resolve("a/node.log")).contains("permission denied"));
-        assertEquals(1, clients.get(1).getNode().recover().size());
+        assertEquals(1, getStub(clients.get(1)).recover().size());
         List<XalogClient> survivors = connectClients("survivor");
         closeAfterTest(new XalogFleet(survivors));
         assertFinalValue(survivors, VALUE);
@@ -201,7 +207,7 @@ class AccessRulesTest extends NodeFixture {
     @Test
     void orphanFollowsOnlyItsOwnApplicationsCommitUnderDecideAll() throws Exception {
         List<XalogClient> recoveryClients = connectClients("recovery");
-        recoveryClients.forEach(OpenClients::addClient);
+        recoveryClients.stream().map(InternalAccess::getStore).forEach(RegisteredStores::addStore);
         XalogClient voter = connectClients("billing").get(0);
         for (String name : List.of("survivor", "inventory")) {
             byte[] globalId = ByteString.copyFromUtf8(name).toByteArray();
@@ -212,17 +218,17 @@ class AccessRulesTest extends NodeFixture {
             XalogClient committer = connectClients(name).get(1);
             boolean isOwn = name.equals("survivor");
             sendVote(committer, sibling.xid(), isOwn ? KEY : OTHER_KEY, ByteString.EMPTY);
-            committer.getNode().commitUnconditionally(sibling.xid());
-            new SiblingResolver(recoveryClients.get(0).getNode()).resolveOrphan(orphanXid, true, new HashSet<>());
+            getStub(committer).commitUnconditionally(sibling.xid());
+            new SiblingResolver(getStub(recoveryClients.get(0))).resolveOrphan(orphanXid, true, new HashSet<>());
             assertEquals(isOwn ? BranchState.BRANCH_STATE_COMMITTED : BranchState.BRANCH_STATE_PREPARED,
-                    voter.getNode().getBranch(orphanXid).getState(), name);
+                    getStub(voter).getBranch(orphanXid).getState(), name);
         }
     }
 
     @Test
     void deserializedResourceCommitsWithTheCertificateOfTheBranchsApplication() throws Exception {
         List<XalogClient> clients = List.of(connectClients("billing").get(0), connectClients("inventory").get(0));
-        clients.forEach(OpenClients::addClient);
+        clients.stream().map(InternalAccess::getStore).forEach(RegisteredStores::addStore);
         for (int index = 0; index < clients.size(); index++) {
             XalogClient owner = clients.get(index);
             byte[] key = index == 0 ? KEY : OTHER_KEY;
@@ -242,6 +248,6 @@ class AccessRulesTest extends NodeFixture {
     @Test
     void refusalWithoutARollbackDoesNotExcludeAVote() {
         Error error = Error.newBuilder().setCode(ErrorCode.ERROR_CODE_PERMISSION_DENIED).build();
-        assertFalse(new PermissionDeniedException(error, true).excludesVote());
+        assertFalse(Failures.excludesVote(new PermissionDeniedException(error, true)));
     }
 }

@@ -3,6 +3,7 @@ package io.xalog.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.xalog.client.internal.retry.ConcurrencyLimit;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import java.time.Duration;

@@ -1,11 +1,13 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.xa.ManagedTransaction;
+import io.xalog.client.internal.xa.ManagerAdapter;
 import io.xalog.client.log.DecisionLog;
 import javax.transaction.xa.Xid;
 
 /** A manager that has seen every transaction begin, and has no record. */
-class EmptyManager extends ManagerAdapter {
-    EmptyManager(int formatId, DecisionLog log) {
+public class EmptyManager extends ManagerAdapter {
+    public EmptyManager(int formatId, DecisionLog log) {
         super(formatId, log);
     }
 
@@ -15,7 +17,7 @@ class EmptyManager extends ManagerAdapter {
     }
 
     @Override
-    protected boolean hasSeenTransaction(Xid xid) {
+    public boolean hasSeenTransaction(Xid xid) {
         return true;
     }
 
@@ -25,7 +27,7 @@ class EmptyManager extends ManagerAdapter {
     }
 
     @Override
-    protected Object getCurrentTransaction() {
+    public Object getCurrentTransaction() {
         return null;
     }
 

@@ -12,7 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 
 /** A TCP proxy in front of a node. Its faults apply to the connections that exist when they are set. */
-final class FaultProxy implements AutoCloseable {
+public final class FaultProxy implements AutoCloseable {
     /** One direction of one connection. */
     private final class Pipe extends Thread {
         private final Socket source;
@@ -68,7 +68,7 @@ final class FaultProxy implements AutoCloseable {
     private volatile boolean readsAhead;
     private volatile long byteLimit = Long.MAX_VALUE;
 
-    FaultProxy(String nodeEndpoint) throws IOException {
+    public FaultProxy(String nodeEndpoint) throws IOException {
         int nodePort = Integer.parseInt(nodeEndpoint.split(":")[1]);
         new Thread(() -> acceptConnections(nodePort)).start();
     }
@@ -97,24 +97,24 @@ final class FaultProxy implements AutoCloseable {
         pipe.start();
     }
 
-    String getEndpoint() {
+    public String getEndpoint() {
         return "127.0.0.1:" + listener.getLocalPort();
     }
 
-    void discardRequests() {
+    public void discardRequests() {
         requestPipes.forEach(pipe -> pipe.discardsBytes = true);
     }
 
-    void discardResponses() {
+    public void discardResponses() {
         responsePipes.forEach(pipe -> pipe.discardsBytes = true);
     }
 
-    void setNanosPerByte(long nanos) {
+    public void setNanosPerByte(long nanos) {
         nanosPerByte = nanos;
     }
 
     /** Later connections buffer 16 MiB in each direction. */
-    void enableReadAhead() {
+    public void enableReadAhead() {
         readsAhead = true;
     }
 
@@ -123,11 +123,11 @@ final class FaultProxy implements AutoCloseable {
         byteLimit = byteCount;
     }
 
-    void setRefusesConnections(boolean isRefusing) {
+    public void setRefusesConnections(boolean isRefusing) {
         refusesConnections = isRefusing;
     }
 
-    void closeConnections() throws IOException {
+    public void closeConnections() throws IOException {
         for (Pipe pipe : requestPipes) {
             pipe.source.close();
         }

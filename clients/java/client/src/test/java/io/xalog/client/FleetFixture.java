@@ -55,7 +55,7 @@ public abstract class FleetFixture extends NodeFixture {
         ((ExecutorService) getAccessibleField(XalogFleet.class, "scheduler").get(fleet)).shutdown();
         ((Thread) getAccessibleField(XalogFleet.class, "scanThread").get(fleet)).join();
         waitUntil("the last scans are answered", () -> fleet.getClients().stream()
-                .noneMatch(store -> store.getNode().findLatestStream().hasPendingRequests()));
+                .noneMatch(store -> getStub(store).findLatestStream().hasPendingRequests()));
     }
 
     protected static Field getAccessibleField(Class<?> type, String name) throws NoSuchFieldException {
@@ -69,7 +69,7 @@ public abstract class FleetFixture extends NodeFixture {
         nodes.get(storeIndex).kill();
         XalogClient store = fleet.getClients().get(storeIndex);
         assertThrows(XalogException.class, store::getStoreId);
-        waitUntil("the stream is closed", () -> store.getNode().findOpenStream() == null);
+        waitUntil("the stream is closed", () -> getStub(store).findOpenStream() == null);
     }
 
     /** Starts the resolver of another application, which no fault affects. */
@@ -94,7 +94,7 @@ public abstract class FleetFixture extends NodeFixture {
     }
 
     protected final List<XalogXid> listInDoubtXids(int storeIndex) {
-        return List.copyOf(observers.get(storeIndex).getNode().recover().keySet());
+        return List.copyOf(getStub(observers.get(storeIndex)).recover().keySet());
     }
 
     protected final XalogXid waitForVote(int storeIndex) throws Exception {
@@ -119,6 +119,6 @@ public abstract class FleetFixture extends NodeFixture {
         } else {
             request.getRollbackBuilder().setXid(branchXid.message()).setHeuristicReason("test");
         }
-        observers.get(storeIndex).getNode().startCall(request).getResponse();
+        getStub(observers.get(storeIndex)).startCall(request).getResponse();
     }
 }

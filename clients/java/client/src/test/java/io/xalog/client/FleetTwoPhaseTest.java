@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import static io.xalog.client.InternalAccess.getStore;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -8,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.RequestProxy.Fault;
+import io.xalog.client.internal.branch.FleetBranch;
+import io.xalog.client.internal.recovery.RegisteredStores;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import java.io.ByteArrayInputStream;
@@ -159,10 +162,10 @@ class FleetTwoPhaseTest extends FleetFixture {
         FleetBranch.findBranch(xid).unregisterBranch();
         XAResource copy =
                 (XAResource) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
-        OpenClients.addClient(observers.get(1));
+        RegisteredStores.addStore(getStore(observers.get(1)));
         assertXaError(XAException.XAER_RMFAIL, () -> copy.commit(xid, false));
         assertArrayEquals(VALUE, observers.get(1).get(KEY));
-        OpenClients.addClient(observers.get(0));
+        RegisteredStores.addStore(getStore(observers.get(0)));
         copy.commit(xid, false);
         assertFinalValue(VALUE);
     }

@@ -1,9 +1,12 @@
 package io.xalog.client;
 
+import static io.xalog.client.InternalAccess.getStore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.xalog.client.internal.commit.OutcomeResolver;
+import io.xalog.client.internal.transport.StreamOpener;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
@@ -56,7 +59,7 @@ class FullNodeTest {
 
     @Test
     void refusedRollbackDelaysNoLaterDecision() throws Exception {
-        XAResource resource = new XalogXaResource(client, (xid, context) -> true);
+        XAResource resource = new XalogXaResource(getStore(client), (xid, context) -> true);
         assertEquals(XAException.XAER_RMFAIL, assertThrows(XAException.class, () -> resource.rollback(XID)).errorCode);
         resource.commit(XID, false);
         assertEquals(1, rollbackCount.get());
@@ -64,6 +67,6 @@ class FullNodeTest {
 
     @Test
     void outcomeOfAnUnknownXidIsResolved() {
-        assertFalse(OutcomeResolver.resolveOutcome(client.getNode(), XID));
+        assertFalse(OutcomeResolver.resolveOutcome(getStore(client).getStub(), XID));
     }
 }

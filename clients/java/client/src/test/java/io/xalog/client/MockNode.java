@@ -12,12 +12,12 @@ import java.time.Duration;
 import java.util.function.BiConsumer;
 
 /** A server that answers each request with a function, for states that a real node cannot be put in, and its client. */
-final class MockNode extends ResourceManagerGrpc.ResourceManagerImplBase implements AutoCloseable {
+public final class MockNode extends ResourceManagerGrpc.ResourceManagerImplBase implements AutoCloseable {
     private final BiConsumer<MultiplexRequest, MultiplexResponse.Builder> responder;
     private final Server server;
     private final XalogClient client;
 
-    MockNode(BiConsumer<MultiplexRequest, MultiplexResponse.Builder> responder) throws IOException {
+    public MockNode(BiConsumer<MultiplexRequest, MultiplexResponse.Builder> responder) throws IOException {
         this.responder = responder;
         server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0)).addService(this).build().start();
         client = XalogClient.newBuilder("127.0.0.1:" + server.getPort())
@@ -25,7 +25,7 @@ final class MockNode extends ResourceManagerGrpc.ResourceManagerImplBase impleme
                 .build();
     }
 
-    XalogClient getClient() {
+    public XalogClient getClient() {
         return client;
     }
 

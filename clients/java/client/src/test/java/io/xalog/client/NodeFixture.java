@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.internal.transport.ChannelFactory;
+import io.xalog.client.internal.transport.StoreConnection;
+import io.xalog.client.internal.transport.StoreStub;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
 import java.nio.file.Path;
@@ -44,6 +47,10 @@ public abstract class NodeFixture {
     protected NodeFixture() {
     }
 
+    protected static StoreStub getStub(XalogClient target) {
+        return target.getStore().getStub();
+    }
+
     @BeforeEach
     final void startFirstNode() throws Exception {
         node = startNode("first");
@@ -79,11 +86,11 @@ public abstract class NodeFixture {
     }
 
     /** For a test that replaces the system's resolver. */
-    final NodeApi createNodeApi(String endpoint, ChannelFactory channelFactory) {
+    protected StoreStub createStub(String endpoint, ChannelFactory channelFactory) {
         closeAfterTest(channelFactory::close);
-        Connection connection = new Connection(endpoint, channelFactory, ByteString.EMPTY);
+        StoreConnection connection = new StoreConnection(endpoint, channelFactory, ByteString.EMPTY);
         closeAfterTest(connection::close);
-        return new NodeApi(connection, Duration.ofMinutes(1), null);
+        return new StoreStub(connection, Duration.ofMinutes(1), null);
     }
 
     /** A first connection on a loaded machine can take longer than a request timeout that is meant for a fault. */

@@ -4,6 +4,8 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.xalog.client.internal.transport.ChannelFactory;
+import io.xalog.client.internal.transport.MultiplexStream;
 import io.xalog.v1.Completion;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import static io.xalog.client.InternalAccess.getStore;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -7,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.xalog.client.internal.branch.Branch;
+import io.xalog.client.internal.retry.TransactionAttempt;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
@@ -117,7 +120,7 @@ class RetriesTest extends NodeFixture {
     @Test
     void branchAnnouncesNoRetriesAfterAnotherTransactionsCommit() throws Exception {
         runCounted(TIMEOUT, () -> {
-            Branch branch = new Branch(client, createXid(), TIMEOUT, true);
+            Branch branch = new Branch(getStore(client), createXid(), TIMEOUT, true);
             assertTrue(branch.usesRetries());
             commitPut(OTHER_KEY, VALUE);
             assertFalse(branch.usesRetries());

@@ -1,10 +1,12 @@
 package io.xalog.client;
 
+import static io.xalog.client.InternalAccess.getStore;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.xalog.client.internal.recovery.RegisteredStores;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectInputStream;
@@ -40,7 +42,7 @@ class SerializationTest extends NodeFixture {
         XAResource restored = restorePreparedResource();
         useClient(configureClient(node.getEndpoint().replace("127.0.0.1", "localhost")));
         assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
-        OpenClients.addClient(client);
+        RegisteredStores.addStore(getStore(client));
         restored.commit(xid, false);
         assertArrayEquals(VALUE, client.get(KEY));
     }
@@ -48,9 +50,10 @@ class SerializationTest extends NodeFixture {
     @Test
     void secondNodeWithTheSameStoreIdIsNotRegistered() throws Exception {
         String storeId = client.getStoreId();
-        OpenClients.addClient(client);
+        RegisteredStores.addStore(getStore(client));
         useClient(configureClient(startNode("copy").getEndpoint()).setStoreId(storeId));
-        String message = assertThrows(IllegalStateException.class, () -> OpenClients.addClient(client)).getMessage();
+        String message = assertThrows(IllegalStateException.class, () -> RegisteredStores.addStore(getStore(client)))
+                .getMessage();
         assertTrue(message.contains("both have the store ID " + storeId), message);
     }
 
@@ -69,7 +72,7 @@ class SerializationTest extends NodeFixture {
             return sockets;
         });
         useClient(configureClient("127.0.0.1:" + silentServer.getLocalPort()).setRequestTimeout(Duration.ofSeconds(1)));
-        OpenClients.addClient(client);
+        RegisteredStores.addStore(getStore(client));
         for (int index = 0; index < 5; index++) {
             assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
         }
@@ -83,7 +86,7 @@ class SerializationTest extends NodeFixture {
         XAResource restored = restorePreparedResource();
         node.kill();
         useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofHours(1)).setStoreId(storeId));
-        OpenClients.addClient(client);
+        RegisteredStores.addStore(getStore(client));
         assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
         assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
         node.start();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.xalog.client.internal.transport.StreamOpener;
 import io.xalog.v1.ExecuteRequest;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;

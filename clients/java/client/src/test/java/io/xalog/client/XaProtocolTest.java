@@ -293,7 +293,7 @@ class XaProtocolTest extends NodeFixture {
         XalogXid laterXid = createXid();
         runBranch(laterXid, branch -> branch.put(OTHER_KEY, VALUE));
         waitUntil("a later branch times out",
-                () -> client.getNode().getBranch(laterXid).getState() != BranchState.BRANCH_STATE_ACTIVE);
+                () -> getStub(client).getBranch(laterXid).getState() != BranchState.BRANCH_STATE_ACTIVE);
         assertXaError(XAException.XA_RBTIMEOUT, () -> resource.prepare(laterXid));
         assertEquals(XA_OK, resource.prepare(xid));
         resource.commit(xid, false);
@@ -310,7 +310,7 @@ class XaProtocolTest extends NodeFixture {
                 runInBackground(() -> assertThrows(XalogException.class, () -> session.get(KEY)));
         waitUntil("the node has the waiting branch",
                 () ->
-                client.getNode().getBranch(XalogXid.copyOf(waiterXid)).getState() == BranchState.BRANCH_STATE_ACTIVE);
+                getStub(client).getBranch(XalogXid.copyOf(waiterXid)).getState() == BranchState.BRANCH_STATE_ACTIVE);
         resource.rollback(waiterXid);
         assertEquals(BranchState.BRANCH_STATE_ROLLED_BACK, waiter.get().getError().getState());
         runBranch(createXid(), branch -> branch.put(OTHER_KEY, VALUE));

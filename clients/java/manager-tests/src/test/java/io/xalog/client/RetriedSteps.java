@@ -1,10 +1,11 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.Failures;
 import jakarta.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Runs a process's steps under {@link Retries}. Only this package can create a retryable failure. */
+/** Runs a process's steps under {@link Retries}. */
 public final class RetriedSteps {
     public interface StepRunner {
         void runStep(String step) throws Exception;
@@ -23,7 +24,7 @@ public final class RetriedSteps {
             }
             if (isFirstAttempt.getAndSet(false)) {
                 manager.rollback();
-                throw XalogException.createRolledBack("a lock conflict", true);
+                throw Failures.createRolledBack("a lock conflict", true);
             }
             manager.commit();
         });

@@ -5,8 +5,8 @@ import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.icatch.CompositeTransactionManager;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.imp.CoordinatorImp;
-import io.xalog.client.ManagedTransaction;
-import io.xalog.client.ManagerAdapter;
+import io.xalog.client.internal.xa.ManagedTransaction;
+import io.xalog.client.internal.xa.ManagerAdapter;
 import javax.transaction.xa.Xid;
 
 /** Gives the client access to the log of one run of Atomikos. */
@@ -38,7 +38,7 @@ final class AtomikosAdapter extends ManagerAdapter {
     }
 
     @Override
-    protected boolean hasSeenTransaction(Xid xid) {
+    public boolean hasSeenTransaction(Xid xid) {
         return log.containsTransaction(getTransactionId(xid));
     }
 
@@ -48,14 +48,14 @@ final class AtomikosAdapter extends ManagerAdapter {
     }
 
     @Override
-    protected CompositeTransaction getCurrentTransaction() {
+    public CompositeTransaction getCurrentTransaction() {
         CompositeTransactionManager manager = Configuration.getCompositeTransactionManager();
         return manager == null ? null : manager.getCompositeTransaction();
     }
 
     /** A subtransaction may share a branch with its parent. The lookup by ID would block during a shutdown. */
     @Override
-    protected CompositeTransaction findEnlistingTransaction(Xid xid) {
+    public CompositeTransaction findEnlistingTransaction(Xid xid) {
         CompositeTransaction transaction = getCurrentTransaction();
         CompositeTransactionManager manager = Configuration.getCompositeTransactionManager();
         if (manager == null || transaction != null
@@ -68,7 +68,7 @@ final class AtomikosAdapter extends ManagerAdapter {
 
     /** Atomikos tells its resources only of a transaction's first suspension. */
     @Override
-    protected boolean isSuspended(Object transaction) {
+    public boolean isSuspended(Object transaction) {
         return ObservedTransactionManager.isSuspended(transaction);
     }
 

@@ -3,7 +3,7 @@ package io.xalog.client.atomikos;
 import com.atomikos.datasource.xa.XID;
 import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.recovery.TxState;
-import io.xalog.client.ManagedTransaction;
+import io.xalog.client.internal.xa.ManagedTransaction;
 import io.xalog.client.jdbc.EndedBranches;
 import javax.transaction.xa.Xid;
 

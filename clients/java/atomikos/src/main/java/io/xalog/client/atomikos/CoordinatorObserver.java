@@ -9,7 +9,7 @@ import com.atomikos.icatch.HeurMixedException;
 import com.atomikos.icatch.Participant;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import com.atomikos.recovery.TxState;
-import io.xalog.client.ManagerAdapter;
+import io.xalog.client.internal.xa.ManagerAdapter;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.UnsupportedResources;
 import java.io.IOException;

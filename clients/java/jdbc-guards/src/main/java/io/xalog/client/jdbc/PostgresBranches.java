@@ -1,6 +1,6 @@
 package io.xalog.client.jdbc;
 
-import io.xalog.client.ManagerAdapter;
+import io.xalog.client.internal.xa.ManagerAdapter;
 import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,6 +1,6 @@
 package io.xalog.client.jdbc;
 
-import io.xalog.client.ManagerAdapter;
+import io.xalog.client.internal.xa.ManagerAdapter;
 import java.lang.reflect.Proxy;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;

@@ -9,8 +9,8 @@ import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter.Vote;
 import com.arjuna.ats.jta.xa.XATxConverter;
 import com.arjuna.ats.jta.xa.XidImple;
-import io.xalog.client.ManagedTransaction;
-import io.xalog.client.ManagerAdapter;
+import io.xalog.client.internal.xa.ManagedTransaction;
+import io.xalog.client.internal.xa.ManagerAdapter;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -60,12 +60,12 @@ final class NarayanaAdapter extends ManagerAdapter {
     }
 
     @Override
-    protected boolean hasSeenTransaction(Xid xid) {
+    public boolean hasSeenTransaction(Xid xid) {
         return XalogObjectStore.getSharedHistory().containsTransaction(xid);
     }
 
     @Override
-    protected OptionalLong findEarliestStartMillis(Xid xid) {
+    public OptionalLong findEarliestStartMillis(Xid xid) {
         return OptionalLong.of(ProcessHistory.parseProcessStartMillis(xid));
     }
 
@@ -76,13 +76,13 @@ final class NarayanaAdapter extends ManagerAdapter {
     }
 
     @Override
-    protected Object getCurrentTransaction() {
+    public Object getCurrentTransaction() {
         return BasicAction.Current();
     }
 
     /** The XIDs of a subordinate transaction name its parent. */
     @Override
-    protected Object findEnlistingTransaction(Xid xid) {
+    public Object findEnlistingTransaction(Xid xid) {
         BasicAction action = BasicAction.Current();
         BasicAction owner = action instanceof SubordinateAtomicAction ? null
                 : ActionManager.manager().get(new XidImple(xid).getTransactionUid());
@@ -90,7 +90,7 @@ final class NarayanaAdapter extends ManagerAdapter {
     }
 
     @Override
-    protected boolean isSuspended(Object transaction) {
+    public boolean isSuspended(Object transaction) {
         return ((BasicAction) transaction).activeThreads() == 0;
     }
 
@@ -102,7 +102,7 @@ final class NarayanaAdapter extends ManagerAdapter {
 
     /** The number of other resources that precede the branch, since Narayana calls them in the order of enlistment. */
     @Override
-    protected Object findSiblingGroup(Xid xid) {
+    public Object findSiblingGroup(Xid xid) {
         TransactionImple transaction = findTransaction(xid);
         if (transaction == null) {
             return null;
@@ -115,7 +115,7 @@ final class NarayanaAdapter extends ManagerAdapter {
 
     /** Any other class may be a subordinate transaction, whose parent may already have collected votes. */
     @Override
-    protected boolean tryDeferLocks(Xid xid, Runnable sender) {
+    public boolean tryDeferLocks(Xid xid, Runnable sender) {
         TransactionImple transaction = findTransaction(xid);
         BooleanSupplier hasOtherResources = () -> !Objects.equals(findSiblingGroup(xid), 0);
         return transaction instanceof GuardedTransaction

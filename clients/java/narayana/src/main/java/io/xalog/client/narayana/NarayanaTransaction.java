@@ -4,7 +4,7 @@ import com.arjuna.ats.arjuna.coordinator.ActionStatus;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.jta.xa.XATxConverter;
 import com.arjuna.ats.jta.xa.XidImple;
-import io.xalog.client.ManagedTransaction;
+import io.xalog.client.internal.xa.ManagedTransaction;
 import io.xalog.client.jdbc.EndedBranches;
 import jakarta.transaction.HeuristicMixedException;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.xalog.client.narayana;
 
 import com.arjuna.ats.arjuna.common.Uid;
-import io.xalog.client.ManagedTransaction;
+import io.xalog.client.internal.xa.ManagedTransaction;
 import java.util.function.Consumer;
 import javax.transaction.xa.Xid;
 

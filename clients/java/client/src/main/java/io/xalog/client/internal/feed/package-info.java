@@ -1,0 +1,2 @@
+/** The calls behind a change feed. */
+package io.xalog.client.internal.feed;

@@ -1,9 +1,11 @@
 package io.xalog.client;
 
+import static io.xalog.client.InternalAccess.getCoordinator;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.xalog.client.internal.commit.FleetCoordinator;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.MultiplexRequest;
 import java.lang.reflect.Field;
@@ -52,8 +54,9 @@ public abstract class FleetFixture extends NodeFixture {
 
     /** After this, only the test's requests open a stream of the fleet or get a response. */
     protected final void stopScans() throws Exception {
-        ((ExecutorService) getAccessibleField(XalogFleet.class, "scheduler").get(fleet)).shutdown();
-        ((Thread) getAccessibleField(XalogFleet.class, "scanThread").get(fleet)).join();
+        ((ExecutorService) getAccessibleField(FleetCoordinator.class, "scheduler").get(getCoordinator(fleet)))
+                .shutdown();
+        ((Thread) getAccessibleField(FleetCoordinator.class, "scanThread").get(getCoordinator(fleet))).join();
         waitUntil("the last scans are answered", () -> fleet.getClients().stream()
                 .noneMatch(store -> getStub(store).findLatestStream().hasPendingRequests()));
     }

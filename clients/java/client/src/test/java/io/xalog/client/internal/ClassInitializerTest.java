@@ -17,7 +17,7 @@ class ClassInitializerTest {
                 ChildProcess.buildJavaCommand(List.of("-Xlog:class+init=info"), BuildProcess.class, List.of());
         String log = ChildProcess.runCommand(command, directory.resolve("stderr"));
         for (String name : List.of("v1/ExpectedVote", "v1/GetBranchResponse", "v1/ReleaseOutcomesResponse",
-                "buffer/ReallocateBufferEvent", "client/Answer$Evidence", "grpc/Status$Code",
+                "buffer/ReallocateBufferEvent", "commit/ParticipantState$Evidence", "grpc/Status$Code",
                 "socket/ChannelInputShutdownReadComplete", "text/MessageFormat", "lang/StackStreamFactory",
                 "zone/ZoneRules")) {
             assertTrue(log.lines().anyMatch(line -> line.contains("Initializing") && line.contains(name + "'")), name);

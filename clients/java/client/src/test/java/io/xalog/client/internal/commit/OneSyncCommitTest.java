@@ -1,5 +1,6 @@
 package io.xalog.client.internal.commit;
 
+import static io.xalog.client.InternalAccess.getCoordinator;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -53,9 +54,9 @@ class OneSyncCommitTest extends FleetFixture {
 
     /** Limits only the wait for a commit's outcome. Healthy requests keep their timeout, which no load exceeds. */
     private void setOutcomeTimeout(Duration timeout) throws ReflectiveOperationException {
-        Field field = XalogFleet.class.getDeclaredField("requestTimeout");
+        Field field = FleetCoordinator.class.getDeclaredField("requestTimeout");
         field.setAccessible(true);
-        field.set(fleet, timeout);
+        field.set(getCoordinator(fleet), timeout);
     }
 
     private Future<?> startCommit(Xid branchXid) {

@@ -77,7 +77,7 @@ CPU 31 takes the disk's interrupts. `xalog bench` leaves it idle by default, and
 
 ### The roofline
 
-`examples/roofline.rs` makes the syncs and round trips of a workload and queues for its hot keys. It has no values, index, gRPC or checkpoints.
+`examples/roofline.rs`, last in 4f113357, makes the syncs and round trips of a workload and queues for its hot keys. It has no values, index, gRPC or checkpoints.
 Its flags add a database's costs one at a time.
 
 ```sh
@@ -217,7 +217,7 @@ The four 10-node runs used the four quarters of the same machines at the same ti
 
 #### The network's roofline
 
-[`benchmarks/echo`](../benchmarks/echo/echo.cc) sends a booking's messages without a database, gRPC or a sync: a prepare of 560 bytes to each of 2 to 4 nodes, then an 80-byte
+`benchmarks/echo`, last in 4f113357, sends a booking's messages without a database, gRPC or a sync: a prepare of 560 bytes to each of 2 to 4 nodes, then an 80-byte
 commit. Its runs last 2 s after a warm-up. With 40 nodes its limit is the generators' tunnels, whose cost is mostly for each packet.
 
 ```sh

@@ -153,15 +153,7 @@ impl Engine {
     /// [`Self::handle_request`], followed by the wait that makes its response safe to use.
     pub async fn handle_durably(&self, request: Request, client: &Arc<str>) -> Result<Response, Failure> {
         let reply = self.handle_request(request, client).await;
-        self.wait_until_sendable(&reply).await.map(|()| reply.response)
-    }
-
-    pub async fn wait_until_sendable(&self, reply: &Reply) -> Result<(), Failure> {
-        self.get_log()
-            .wait_until_committed(reply.durable_at, reply.sync_mode)
-            .await
-            .map_err(StoreError::from)?;
-        self.wait_for_epoch_confirmation(reply.epoch_round).await
+        Ok(self.wait_until_sendable(reply).await?.response)
     }
 
     pub fn get_durable_sequence(&self) -> u64 {

@@ -17,7 +17,7 @@ use crate::{
     admission::follower_space::{FOLLOWER_SPACE_POLL_INTERVAL, wait_for_follower_limit},
     checkpoint::PublishedCheckpoint,
     engine::Engine,
-    error::{Failure, StoreError},
+    error::StoreError,
     format::records::LogRecord,
     space::{RESERVED_INODE_COUNT, compute_cleaning_margin},
     store_view::StoreView,
@@ -199,12 +199,6 @@ impl Engine {
 
     pub fn is_epoch_confirmed(&self, round: u64) -> bool {
         self.get_log().get_epoch_rounds().is_confirmed(round)
-    }
-
-    /// `round` is a [`Reply::epoch_round`].
-    pub async fn wait_for_epoch_confirmation(&self, round: u64) -> Result<(), Failure> {
-        let result = self.get_log().get_epoch_rounds().wait_for_confirmation(round).await;
-        result.map_err(|error| StoreError::from(error).into())
     }
 
     /// Calls `restore_table` for each table that is found damaged, and never returns. The engine repairs

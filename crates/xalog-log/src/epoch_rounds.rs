@@ -43,6 +43,10 @@ impl EpochRounds {
         self.confirmed.advance_to(round);
     }
 
+    pub fn get_confirmed_round(&self) -> u64 {
+        self.confirmed.get_sequence()
+    }
+
     /// Holds for round 0, which stands for none.
     pub fn is_confirmed(&self, round: u64) -> bool {
         round <= self.confirmed.get_sequence()

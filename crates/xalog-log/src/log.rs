@@ -300,6 +300,11 @@ impl Log {
         self.0.state.lock().queue.position
     }
 
+    /// The sync of the records after this one is deferred, and nothing has requested it.
+    pub fn get_due_sequence(&self) -> u64 {
+        self.0.state.lock().queue.due_sequence
+    }
+
     /// The last record that is both committed and synced in this directory. Whatever reads or describes this
     /// directory's files must use it.
     pub fn get_durable_sequence(&self) -> u64 {
@@ -326,6 +331,12 @@ impl Log {
             return result;
         }
         self.0.sync_until_reached(&self.0.committed, sequence).await
+    }
+
+    /// Makes the records up to `sequence` due without waiting for them. The caller must wait for one of them.
+    pub fn request_commit(&self, sequence: u64) {
+        self.0.request_sync(self.0.state.lock(), sequence);
+        self.0.try_send_ahead();
     }
 
     /// Whether a wait that starts now may block its thread for a sync.

@@ -39,7 +39,6 @@ mod status_code;
 mod task_spreader;
 mod transport;
 mod tuning;
-mod unconfirmed_replies;
 
 pub use request_threads::create_runtime_builder;
 pub use server::{GroupOptions, ServerError, ServerOptions, run_server};

@@ -8,7 +8,6 @@
 //! waiter that nobody polls would keep its locks, or its position in a lock queue, from other clients.
 
 use std::{
-    collections::VecDeque,
     future::ready,
     pin::{Pin, pin},
     sync::Arc,
@@ -19,7 +18,6 @@ use std::{
 use axum::extract::State;
 use futures::{
     FutureExt, Stream, StreamExt,
-    future::BoxFuture,
     stream::{BoxStream, SelectAll, select_all},
 };
 use tokio::{
@@ -28,8 +26,7 @@ use tokio::{
 };
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
-use xalog_engine::{Reply, StoreId, StreamLiveness};
-use xalog_log::SyncMode;
+use xalog_engine::{HeldReplies, Reply, StoreId, StreamLiveness};
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 use xalog_replication::group::GroupMember;
 
@@ -52,7 +49,6 @@ use crate::{
     status_code::{convert_to_status, create_error, create_stopping_error},
     task_spreader::TaskSpreader,
     tuning::{MAX_HELD_REPLY_COUNT, STREAM_DRAIN_TIMEOUT},
-    unconfirmed_replies::UnconfirmedReplies,
 };
 
 /// What the stream shares with its tasks.
@@ -76,9 +72,9 @@ struct RequestHeader {
     watches_members: bool,
 }
 
-struct HeldReply {
+/// What a reply needs to become a response.
+struct ReplyContext {
     header: RequestHeader,
-    reply: Reply,
     results: EncodedResults,
     _reservation: Option<Reservation>,
 }
@@ -109,16 +105,10 @@ impl Session {
         reply
     }
 
-    fn reserve_reply(&self, header: RequestHeader, mut reply: Reply) -> HeldReply {
+    fn reserve_reply(&self, header: RequestHeader, mut reply: Reply) -> (Reply, ReplyContext) {
         let (results, _reservation) = self.reply_budget.reserve_stream_reply(&mut reply.response);
-        HeldReply { header, reply, results, _reservation }
+        (reply, ReplyContext { header, results, _reservation })
     }
-}
-
-struct DurableWaiter {
-    sequence: u64,
-    sync_mode: SyncMode,
-    is_durable: BoxFuture<'static, bool>,
 }
 
 /// A client may wait for the response's headers before it sends a request.
@@ -178,15 +168,9 @@ struct MultiplexStream {
     stop_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     pending_budgets: PendingBudgets,
     /// Aborted when the stream is dropped.
-    tasks: JoinSet<HeldReply>,
+    tasks: JoinSet<(Reply, ReplyContext)>,
     task_spreader: TaskSpreader,
-    /// Ordered by `durable_at`.
-    held_replies: VecDeque<HeldReply>,
-    /// These join `held_replies` once their epoch round is confirmed.
-    unconfirmed_replies: UnconfirmedReplies<HeldReply>,
-    committed_sequence: u64,
-    /// Waits for the first of `held_replies`.
-    durable_waiter: Option<DurableWaiter>,
+    held_replies: HeldReplies<ReplyContext>,
     /// The memory of the last request that did not wait, which is still in the processor's cache.
     spare_future: Option<ReusableBoxFuture<'static, Reply>>,
     recorder: RequestRecorder,
@@ -218,10 +202,7 @@ impl MultiplexStream {
             pending_budgets: PendingBudgets::new(&node.pools),
             tasks: JoinSet::new(),
             task_spreader: TaskSpreader::new(node.request_threads.get().map_or(&[], Vec::as_slice)),
-            held_replies: VecDeque::new(),
-            committed_sequence: engine.get_log().get_committed_sequence(),
-            unconfirmed_replies: UnconfirmedReplies::new(),
-            durable_waiter: None,
+            held_replies: HeldReplies::new(&engine),
             spare_future: None,
             recorder: node.request_metrics.create_recorder(),
             session: Arc::new(Session {
@@ -284,7 +265,7 @@ impl MultiplexStream {
                 self.spare_future = Some(reply);
                 let _reservation = budget.reserve_reply(size);
                 let results = EncodedResults::default();
-                return self.hold_reply(HeldReply { header, reply: result, results, _reservation });
+                return self.hold_reply((result, ReplyContext { header, results, _reservation }));
             }
             reply.set(ready(result));
         }
@@ -306,34 +287,17 @@ impl MultiplexStream {
         };
     }
 
-    fn hold_reply(&mut self, held: HeldReply) {
-        if !self.session.engine.is_epoch_confirmed(held.reply.epoch_round) {
-            return self.unconfirmed_replies.add_reply(held.reply.epoch_round, held);
-        }
-        let is_earlier = |other: &HeldReply| other.reply.durable_at <= held.reply.durable_at;
-        if self.held_replies.back().is_none_or(is_earlier) {
-            self.held_replies.push_back(held);
-        } else {
-            self.held_replies.insert(self.held_replies.partition_point(is_earlier), held);
-        }
+    fn hold_reply(&mut self, (reply, context): (Reply, ReplyContext)) {
+        self.held_replies.add_reply(reply, context);
     }
 
-    fn count_held_replies(&self) -> usize {
-        self.held_replies.len() + self.unconfirmed_replies.get_reply_count()
-    }
-
-    fn take_durable_reply(&mut self) -> Option<MultiplexResponse> {
-        let durable_at = self.held_replies.front()?.reply.durable_at;
-        if durable_at > self.committed_sequence {
-            self.committed_sequence = self.session.engine.get_log().get_committed_sequence();
-        }
-        let HeldReply { header, mut reply, results, .. } =
-            self.held_replies.pop_front_if(|_| durable_at <= self.committed_sequence)?;
+    fn take_response(&mut self) -> Option<MultiplexResponse> {
+        let (mut reply, ReplyContext { header, results, .. }) = self.held_replies.take_sendable_reply()?;
         results.restore_into(&mut reply.response);
         let create_response = |response| MultiplexResponse {
             request_id: header.request_id,
             response: Some(response),
-            synced_position: self.committed_sequence,
+            synced_position: self.held_replies.get_committed_sequence(),
         };
         // The watch starts before the addresses are read, so it misses no change.
         if header.watches_members {
@@ -369,7 +333,7 @@ impl MultiplexStream {
 
     fn poll_requests(&mut self, context: &mut Context<'_>) -> bool {
         // The first and the last condition clear when a reply is sent or a task ends, and both wake this stream.
-        let has_capacity = self.count_held_replies() < MAX_HELD_REPLY_COUNT
+        let has_capacity = self.held_replies.get_reply_count() < MAX_HELD_REPLY_COUNT
             && self.session.reply_budget.memory.poll_capacity(context)
             && self.pending_budgets.can_accept_request();
         let Some(requests) = self.requests.as_mut().filter(|_| has_capacity) else { return false };
@@ -401,43 +365,9 @@ impl MultiplexStream {
         is_stopping
     }
 
-    fn poll_epoch_confirmation(&mut self, context: &mut Context<'_>) -> bool {
-        match self.unconfirmed_replies.poll_confirmed(&self.session.engine, context) {
-            Poll::Ready(Ok(held)) => self.hold_reply(held),
-            Poll::Ready(Err(_)) => {
-                self.unconfirmed_replies = UnconfirmedReplies::new();
-                self.stop_requests();
-            }
-            Poll::Pending => return false,
-        }
-        true
-    }
-
-    fn poll_durability(&mut self, context: &mut Context<'_>) -> bool {
-        let Some(sequence) = self.held_replies.front().map(|held| held.reply.durable_at) else {
-            return false;
-        };
-        // The replies are sent in order, so a deferred one must not delay those after it.
-        let is_deferred = self.held_replies.iter().all(|held| held.reply.sync_mode == SyncMode::Deferred);
-        let sync_mode = SyncMode::from_flag(is_deferred);
-        self.durable_waiter.take_if(|waiter| (waiter.sequence, waiter.sync_mode) != (sequence, sync_mode));
-        let waiter = self.durable_waiter.get_or_insert_with(|| {
-            let session = self.session.clone();
-            let wait = async move {
-                session.engine.get_log().wait_until_committed(sequence, sync_mode).await.is_ok()
-            };
-            // A wait that syncs on this thread is a task, which runs after the transport has written.
-            let is_durable = if self.session.engine.get_log().may_sync_inline() {
-                tokio::spawn(wait).map(|result| result.unwrap_or(false)).boxed()
-            } else {
-                wait.boxed()
-            };
-            DurableWaiter { sequence, sync_mode, is_durable }
-        });
-        let Poll::Ready(is_durable) = waiter.is_durable.poll_unpin(context) else { return false };
-        self.durable_waiter = None;
-        if !is_durable {
-            self.held_replies.clear();
+    fn poll_held_replies(&mut self, context: &mut Context<'_>) -> bool {
+        let Poll::Ready(result) = self.held_replies.poll_progress(context) else { return false };
+        if result.is_err() {
             self.stop_requests();
         }
         true
@@ -450,20 +380,19 @@ impl Stream for MultiplexStream {
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let this = self.get_mut();
         loop {
-            if let Some(response) = this.take_durable_reply() {
+            if let Some(response) = this.take_response() {
                 return Poll::Ready(Some(Ok(response)));
             }
-            if this.requests.is_none() && this.tasks.is_empty() && this.count_held_replies() == 0 {
+            if this.requests.is_none() && this.tasks.is_empty() && this.held_replies.get_reply_count() == 0 {
                 return Poll::Ready(this.final_status.take().map(Err));
             }
             if let Poll::Ready(Some(response)) = this.member_updates.poll_next_unpin(context) {
                 return Poll::Ready(Some(Ok(response)));
             }
             let has_changed = this.poll_tasks(context)
-                || this.poll_epoch_confirmation(context)
                 || this.poll_requests(context)
                 || this.poll_stop_signal(context)
-                || this.poll_durability(context);
+                || this.poll_held_replies(context);
             if !has_changed {
                 return Poll::Pending;
             }

@@ -64,7 +64,7 @@ impl ResourceManagerService {
         if let Some(reservation) = reply_budget.reserve_unary_reply(&mut reply.response) {
             extensions.insert(reservation);
         }
-        engine.wait_until_sendable(&reply).await.map_err(|_| stopping())?;
+        let reply = engine.wait_until_sendable(reply).await.map_err(|_| stopping())?;
         let latency = arrival_time.elapsed();
         self.node.diagnostics.record_reply(&engine, &client, Some(call), latency, &reply);
         self.node.request_metrics.create_recorder().record_response(Some(call), latency, &reply.response);

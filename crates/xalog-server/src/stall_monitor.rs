@@ -25,7 +25,7 @@ pub(crate) async fn monitor_stalls(engine: &OpenEngine) -> Infallible {
             let mut reply = engine.handle_request(Request::Read(Default::default()), &Arc::default()).await;
             reply.durable_at = engine.get_log().get_end_position().sequence;
             // A failure ends the engine, and is reported there.
-            let _ = engine.wait_until_sendable(&reply).await;
+            let _ = engine.wait_until_sendable(reply).await;
         });
         if timeout(STALL_PROBE_TIMEOUT, &mut probe).await.is_err() {
             tracing::warn!(

@@ -144,17 +144,31 @@ impl Process<'_> {
         result.map_err(|_| ProcessStopped.into())
     }
 
-    pub async fn wait_until_sendable(&self, reply: &Reply) -> Result<()> {
+    pub async fn wait_until_sendable(&self, reply: Reply) -> Result<Reply> {
         let result =
             self.wait_for("a sync or an epoch round", self.engine.wait_until_sendable(reply)).await?;
-        result.map_err(|_| ProcessStopped.into())
+        self.check_sendable(result.map_err(|_| ProcessStopped)?)
+    }
+
+    /// Fails if a client must not receive `reply` yet.
+    pub(crate) fn check_sendable(&self, reply: Reply) -> Result<Reply> {
+        let Reply { durable_at, epoch_round, .. } = reply;
+        let committed_sequence = self.engine.get_log().get_committed_sequence();
+        ensure!(
+            durable_at <= committed_sequence,
+            "a reply that needs record {durable_at} is sent while the committed sequence is {committed_sequence}"
+        );
+        ensure!(
+            self.engine.is_epoch_confirmed(epoch_round),
+            "a reply is sent before its epoch round {epoch_round} is confirmed"
+        );
+        Ok(reply)
     }
 
     /// Returns the checked response once a client could have received it.
     pub async fn send_request(&self, request: Request) -> Result<Response> {
         let reply = self.submit_request(request).await?;
-        self.wait_until_sendable(&reply).await?;
-        Ok(reply.response)
+        Ok(self.wait_until_sendable(reply).await?.response)
     }
 
     /// Presents the last acknowledged history point, which must never make the store stale.

@@ -122,7 +122,7 @@ pub async fn read_snapshots(process: &Process<'_>, keys: &[Vec<u8>], seed: u64) 
         let reply = process.handle_request(Request::CreateSnapshot(CreateSnapshotRequest::default())).await?;
         process.print_trace(|| format!("{reply:?}"));
         process.model.borrow().finish_snapshot(&mut snapshot, reply.durable_at);
-        process.wait_until_sendable(&reply).await?;
+        let reply = process.wait_until_sendable(reply).await?;
         let Response::CreateSnapshot(response) = reply.response else {
             check_refusal(process, reply.response)?;
             continue;

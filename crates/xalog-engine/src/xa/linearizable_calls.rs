@@ -79,7 +79,7 @@ impl Engine {
         if let Some(read_barrier) = read_barrier {
             read_barrier.apply_to_reply(&node.log, &mut reply);
         }
-        self.wait_until_sendable(&reply).await.map_err(|_| node.lifetime.refuse_stopped().error)?;
+        self.wait_until_sendable(reply).await.map_err(|_| node.lifetime.refuse_stopped().error)?;
         result
     }
 }

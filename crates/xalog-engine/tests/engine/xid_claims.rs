@@ -40,7 +40,7 @@ async fn fetch_response(node: &TestNode, rules: &[u8], name: &str, request: Requ
         permissions: Some(&permissions),
     };
     let reply = node.engine.handle_from(request, origin).await;
-    node.engine.wait_until_sendable(&reply).await.unwrap();
+    let reply = node.engine.wait_until_sendable(reply).await.unwrap();
     reply.response
 }
 
@@ -231,7 +231,7 @@ async fn claim_covers_a_vote_without_an_owner_after_handovers_and_restarts() {
         ..Default::default()
     });
     let reply = node.engine.handle_request(vote, &Arc::default()).await;
-    node.engine.wait_until_sendable(&reply).await.unwrap();
+    node.engine.wait_until_sendable(reply).await.unwrap();
     let commit = Request::Commit(CommitRequest { xid: owner.create_xid(1), ..Default::default() });
     for index in 2..22 {
         node = node.lose_power().await;
@@ -375,7 +375,7 @@ async fn replace_subject_in_format_4(is_vote_decided_first: bool) -> Option<Erro
     let request = create_request(0, Completion::Commit);
     assert_eq!(send_under_rules(&node, rules.as_bytes(), "old", request).await, None);
     let reply = node.engine.handle_request(create_request(1, Completion::Prepare), &Arc::default()).await;
-    node.engine.wait_until_sendable(&reply).await.unwrap();
+    node.engine.wait_until_sendable(reply).await.unwrap();
     let node = node.lose_power().await;
 
     let decision = Request::Commit(CommitRequest { xid: owner.create_xid(1), ..Default::default() });
@@ -424,7 +424,7 @@ async fn decide_vote_after_handovers(deciding_name: &str) {
     };
     assert_eq!(send_request(&node, "a", create_request(0, Completion::Commit)).await, None);
     let reply = node.engine.handle_request(create_request(1, Completion::Prepare), &Arc::default()).await;
-    node.engine.wait_until_sendable(&reply).await.unwrap();
+    node.engine.wait_until_sendable(reply).await.unwrap();
     node = node.lose_power().await;
 
     let decision = Request::Commit(CommitRequest { xid: owner.create_xid(1), ..Default::default() });

@@ -7,6 +7,7 @@ mod degradation;
 mod fixture;
 mod follower_quorums;
 mod full_volumes;
+mod held_replies;
 mod old_disks;
 mod outdated_names;
 mod votes;

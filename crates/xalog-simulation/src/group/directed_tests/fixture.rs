@@ -149,6 +149,18 @@ impl Fixture {
         }
     }
 
+    /// Only the writer starts a segment. After this, two batches fit in the open one.
+    pub async fn start_next_segment(&self) {
+        sleep(Duration::from_secs(5)).await;
+        let log = self.leader_engine.get_log();
+        loop {
+            log.wait_until_durable(self.leader_engine.request_batch()).await.unwrap();
+            if log.get_tip().last_batch.offset == 0 {
+                break;
+            }
+        }
+    }
+
     /// Separates these members from all others, and restores every other link.
     pub fn partition_members(&self, indexes: &[usize]) {
         let others = (0..self.processes.len()).filter(|other| !indexes.contains(other));

@@ -17,15 +17,7 @@ fn run_without_sync_interval(schedule: impl AsyncFn(Fixture)) {
 impl Fixture {
     /// The leader syncs nothing until the result is dropped.
     async fn stall_leader_syncs(&self) -> impl Sized + use<> {
-        sleep(Duration::from_secs(5)).await;
-        // Only the writer starts a segment, so two batches must fit in the open one.
-        let log = self.leader_engine.get_log();
-        loop {
-            log.wait_until_durable(self.leader_engine.request_batch()).await.unwrap();
-            if log.get_tip().last_batch.offset == 0 {
-                break;
-            }
-        }
+        self.start_next_segment().await;
         self.processes[LEADER_INDEX].host.scheduler.hold_point("log.before_sync")
     }
 }

@@ -1,8 +1,12 @@
-//! The engine's answer to a request.
+//! The engine's answer to a request, and the wait before it may be sent.
+
+mod held_replies;
+mod queue;
 
 use xalog_log::SyncMode;
 use xalog_proto::Response;
 
+pub use self::held_replies::HeldReplies;
 use crate::trace::RequestTrace;
 
 /// A response, which must not be sent before the log is durable up to `durable_at`, and
@@ -13,7 +17,7 @@ pub struct Reply {
     pub durable_at: u64,
     /// Whether the wait for `durable_at` starts a sync at once.
     pub sync_mode: SyncMode,
-    /// For [`crate::Engine::wait_for_epoch_confirmation`]. Zero if the reply needs no confirmation.
+    /// See [`xalog_log::EpochRounds`]. Zero if the reply needs no confirmation.
     pub epoch_round: u64,
     pub trace: RequestTrace,
 }

@@ -17,8 +17,7 @@ async fn send_named(node: &TestNode, client_name: &str, request: Request) -> Rep
         .engine
         .handle_from(request, RequestOrigin { client, client_name, liveness: None, permissions: None })
         .await;
-    let reply = node.engine.wait_until_sendable(reply).await.unwrap();
-    reply
+    node.engine.wait_until_sendable(reply).await.unwrap()
 }
 
 /// The client of the branch is `NAME-client`.

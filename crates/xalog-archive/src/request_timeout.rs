@@ -1,9 +1,10 @@
 //! Timeouts of S3 requests. The default of `object_store` is 30 s for a whole request, which concurrent transfers on a
 //! slow link all exceed together.
 //!
-//! A download times out when it receives nothing. An upload does when its socket accepts nothing. Buffers hide the
-//! rest of its progress, so it first has a time which grows with its size and with the number of uploads that share the
-//! link. `reqwest` also sets `TCP_USER_TIMEOUT` to 30 s, which ends any upload whose bytes are not acknowledged.
+//! `object_store`'s read timeout ends a request that receives nothing. It covers the whole request body, so an object's
+//! upload instead times out when its socket accepts nothing. Buffers hide the rest of its progress, so it first has a
+//! time which grows with its size and with the number of uploads that share the link. `reqwest` also sets
+//! `TCP_USER_TIMEOUT` to 30 s, which ends any upload whose bytes are not acknowledged.
 
 use std::{
     io,
@@ -36,7 +37,7 @@ pub(crate) struct TimeoutConnector;
 
 #[derive(Debug)]
 struct TimeoutService {
-    download_client: HttpClient,
+    default_client: HttpClient,
     /// Has no read timeout, which would cover the whole request body.
     upload_client: HttpClient,
     uplink: Uplink,
@@ -123,10 +124,12 @@ impl Uplink {
 #[async_trait::async_trait]
 impl HttpService for TimeoutService {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let byte_count = request.body().content_length() as u64;
-        if byte_count == 0 {
-            return self.download_client.execute(request).await;
+        // Only `PutObject` has a body of slices, and states its length in a header. Slices for any other body would be
+        // sent in chunks without a `Content-Length`, which S3 refuses.
+        if request.body().as_bytes().is_some() {
+            return self.default_client.execute(request).await;
         }
+        let byte_count = request.body().content_length() as u64;
         let progress = UploadProgress::track_request(&mut request).await?;
         let upload = async {
             let (head, body) = self.upload_client.execute(request).await?.into_parts();
@@ -142,12 +145,12 @@ impl HttpService for TimeoutService {
 impl HttpConnector for TimeoutConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let upload_options = options.clone().with_timeout_disabled();
-        let download_options = match options.get_config_value(&ClientConfigKey::ReadTimeout) {
+        let default_options = match options.get_config_value(&ClientConfigKey::ReadTimeout) {
             Some(_) => upload_options.clone(),
             None => upload_options.clone().with_read_timeout(INACTIVITY_TIMEOUT),
         };
         Ok(HttpClient::new(TimeoutService {
-            download_client: ReqwestConnector::default().connect(&download_options)?,
+            default_client: ReqwestConnector::default().connect(&default_options)?,
             upload_client: ReqwestConnector::default().connect(&upload_options)?,
             uplink: Uplink::default(),
         }))

@@ -2,6 +2,7 @@
 
 mod dump;
 mod file_check;
+mod index_comparison;
 mod overlay;
 mod record_runs;
 mod row_salvage;

@@ -14,18 +14,23 @@ use xalog_log::{
 use xalog_platform::{Environment, file_system::ReadMode, parallel::run_jobs};
 use xalog_proto::Xid;
 
-use super::{Fault, Impact, Item, OfflineStore, record_runs::RecordRuns, verify::visit_pages};
+use super::{Fault, Impact, Item, OfflineStore, record_runs::RecordRuns};
 use crate::{
     error::StoreError,
     format::{
         LOG_DIRECTORY_NAME,
-        keys::{ROW_SPACE, to_user_key},
+        keys::{ROW_SPACE, to_successor, to_user_key},
         records::LogRecord,
     },
     options::EngineOptions,
-    recovery::log_sort::{LogSort, LogSortOptions},
-    state::values::{ReadFailure, read_stored_value},
+    recovery::log_sort::{LogSort, LogSortOptions, RecordCollector},
+    state::{
+        branches::PreparedBranch,
+        values::{ReadFailure, read_stored_value},
+    },
 };
+
+const SCAN_PAGE_SIZE: usize = 10_000;
 
 pub enum SalvagedValue {
     Current(Vec<u8>),
@@ -35,7 +40,7 @@ pub enum SalvagedValue {
 }
 
 pub struct SalvageOptions<'a> {
-    /// Where the log's keys are sorted, if the index does not suffice.
+    /// Where the log's keys are sorted.
     pub sort_environment: &'a Environment,
     pub sort_directory: &'a Path,
     pub thread_count: usize,
@@ -208,11 +213,26 @@ impl OfflineStore {
             damaged_segments,
         };
         LogSort::new(&sort_environment.file_system, &self.directory, sort_options)
+            .map(LogSort::without_outcomes)
+    }
+
+    /// Returns what a rebuild would: the index, and the in-doubt branches. `collectors` have had every record.
+    pub(super) fn finish_sort(
+        &self,
+        sort: &LogSort<'_>,
+        collectors: Vec<RecordCollector<'_>>,
+        sort_environment: &Environment,
+        sort_directory: &Path,
+    ) -> Result<(Index, Vec<PreparedBranch>), StoreError> {
+        let threads = &mut vec![(); collectors.len()];
+        let in_doubt = sort.pair_records(collectors, &self.directory, || Ok(()))?;
+        let tables = sort.entries.finish(threads, || Ok::<_, StoreError>(()), |(), _, _| Ok(true))?;
+        let (file_system, options) = (sort_environment.file_system.clone(), EngineOptions::default());
+        Ok((Index::open(file_system, sort_directory, options.to_index_options(), tables)?, in_doubt))
     }
 
     fn sort_log(&self, options: &SalvageOptions<'_>, damage: &Damage) -> Result<SortedLog, StoreError> {
         let SalvageOptions { sort_environment, sort_directory, thread_count, .. } = *options;
-        let (file_system, engine_options) = (&sort_environment.file_system, EngineOptions::default());
         let sort =
             self.create_sort(sort_environment, sort_directory, thread_count, damage.segments.clone())?;
         let mut collectors = sort.create_collectors();
@@ -229,17 +249,9 @@ impl OfflineStore {
             })
             .map(|()| runs)
         })?;
-        let in_doubt = sort.pair_records(collectors, &self.directory, || Ok(()))?;
-        let threads = &mut vec![(); options.thread_count];
-        let tables =
-            sort.entries.finish(threads, || Ok::<_, StoreError>(()), |(), key, _| Ok(key[0] == ROW_SPACE))?;
+        let (index, in_doubt) = self.finish_sort(&sort, collectors, sort_environment, sort_directory)?;
         Ok(SortedLog {
-            index: Index::open(
-                file_system.clone(),
-                options.sort_directory,
-                engine_options.to_index_options(),
-                tables,
-            )?,
+            index,
             runs: RecordRuns::merge_segments(runs),
             in_doubt_xids: in_doubt.iter().map(|branch| branch.vote.id.to_xid()).collect(),
         })
@@ -253,8 +265,12 @@ fn visit_rows<E: Send + From<StoreError>>(
     salvage_value: impl Fn(&Key, Entry) -> Result<SalvagedValue, StoreError> + Sync,
 ) -> Result<(), E> {
     let threads = &mut vec![(); thread_count];
-    visit_pages(index, ROW_SPACE + 1, |entries| {
-        run_jobs(threads, entries, |(), (key, entry)| visit(to_user_key(key), salvage_value(key, *entry)?))
-            .map(drop)
-    })
+    let mut start = Key::from(&[ROW_SPACE][..]);
+    loop {
+        let page = index.scan(&start, &[ROW_SPACE + 1], SCAN_PAGE_SIZE, ReadMode::Blocking);
+        let entries = page.map_err(StoreError::from)?.entries;
+        let Some((last_key, _)) = entries.last() else { return Ok(()) };
+        start = to_successor(last_key);
+        run_jobs(threads, &entries, |(), (key, entry)| visit(to_user_key(key), salvage_value(key, *entry)?))?;
+    }
 }

@@ -1,36 +1,34 @@
 //! Checks every checksum of a store, and its index against its log.
 //!
-//! The log is read once, in file order, and each value is looked up in the index. If the number of
-//! values that the index points at equals its number of entries for a segment, every entry is right.
-//! Only where the numbers differ are values read at random, to name the wrong entries.
-//! The same pass sorts the writes that are newer than the index, as a rebuild would, to find the rows that it lacks.
+//! The log is read once, in file order. That pass also sorts the writes as a rebuild would, and the result is compared
+//! with the index in key order. Only a damaged value or a differing entry causes a read at random.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashSet},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
 };
 
 use parking_lot::Mutex;
-use xalog_index::{Entry, Index, IndexError, Key, TableSummary, Value};
+use xalog_index::{Entry, Index, IndexError, TableSummary, Value};
 use xalog_log::{Location, LogError, Record, SegmentId};
 use xalog_platform::parallel::run_jobs;
 use xalog_platform::{Environment, file_system::ReadMode};
 
-use super::{Item, OfflineStore, salvage::is_device_error};
+use super::{Item, OfflineStore, index_comparison::compare_indexes, salvage::is_device_error};
 use crate::{
     checkpoint::CHECKPOINT_FILE_NAME,
     error::StoreError,
     format::{
-        keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
-        records::{Decision, LogRecord, is_value_intact, list_written_entries, unpack_decisions},
+        keys::{OUTCOME_SPACE, ROW_SPACE, to_user_key},
+        records::{LogRecord, is_value_intact, list_written_entries, unpack_decisions},
     },
-    recovery::log_sort::{LogSort, RecordCollector},
+    recovery::log_sort::RecordCollector,
     state::values::read_stored_value,
 };
 
-const SCAN_PAGE_SIZE: usize = 10_000;
-const OUTDATED_ENTRY_REASON: &str = "the index has an older version than this commit";
+/// The sort has an entry for each dead value too, and its short runs share less of each key's prefix.
+const SORT_BYTES_PER_INDEX_BYTE: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Impact {
@@ -93,7 +91,6 @@ struct SegmentCounts {
     batch_count: u64,
     record_count: u64,
     value_count: u64,
-    live_value_count: u64,
     fault_count: u64,
 }
 
@@ -106,37 +103,8 @@ struct Verifier<'a> {
     on_fault: &'a (dyn Fn(Fault) + Sync),
     /// Several checks may find the same fault.
     reported_faults: Mutex<HashSet<(PathBuf, u64)>>,
-    outdated_keys: Mutex<HashSet<Key>>,
     /// An unreadable record may have deleted a row that the index lacks.
     has_unreadable_record: AtomicBool,
-}
-
-/// Visits the entries of the key spaces below `end_space`.
-pub(super) fn visit_pages<E: From<StoreError>>(
-    index: &Index,
-    end_space: u8,
-    mut visit: impl FnMut(&[(Key, Entry)]) -> Result<(), E>,
-) -> Result<(), E> {
-    let mut start = Key::from(&[ROW_SPACE][..]);
-    loop {
-        let page = index.scan(&start, &[end_space], SCAN_PAGE_SIZE, ReadMode::Blocking);
-        let entries = page.map_err(StoreError::from)?.entries;
-        let Some((last_key, _)) = entries.last() else { return Ok(()) };
-        start = to_successor(last_key);
-        visit(&entries)?;
-    }
-}
-
-/// Visits the entries that point into the log.
-fn visit_locations(index: &Index, mut visit: impl FnMut(&Key, Location, Value)) -> Result<(), StoreError> {
-    visit_pages(index, OUTCOME_SPACE, |entries| {
-        for (key, entry) in entries {
-            if let Value::Location { segment, offset, .. } = entry.value {
-                visit(key, Location { segment: SegmentId(segment), offset }, entry.value);
-            }
-        }
-        Ok(())
-    })
 }
 
 impl Verifier<'_> {
@@ -186,69 +154,32 @@ impl Verifier<'_> {
         }
     }
 
-    /// Checks one write. Returns whether the index holds an entry that is older than `written`.
-    fn verify_write(
-        &self,
-        record: &Record<'_>,
-        key: &[u8],
-        written: Entry,
-        counts: &mut SegmentCounts,
-    ) -> Result<bool, StoreError> {
-        let current = self.index.map(|index| index.get(key, ReadMode::Blocking)).transpose()?.flatten();
-        if let Value::Location { offset, .. } = written.value {
-            let is_live = current.is_some_and(|current| current.value == written.value);
-            counts.value_count += 1;
-            counts.live_value_count += u64::from(is_live);
-            if !is_value_intact(record, key, written.value) {
-                counts.fault_count += 1;
-                let impact = match self.index {
-                    _ if is_live => Impact::LiveValue,
-                    _ if self.in_doubt_sequences.contains(&record.sequence) => Impact::InDoubtValue,
-                    Some(_) => Impact::DeadValue,
-                    None => Impact::UnknownValue,
-                };
-                let location = Location { offset, ..record.location };
-                self.report_row_fault(impact, location, key, "value checksum mismatch");
-            }
-        }
-        let are_both_deleted =
-            |current: Entry| current.value == Value::Tombstone && written.value == Value::Tombstone;
-        Ok(current.is_some_and(|current| current.version < written.version && !are_both_deleted(current)))
-    }
-
-    /// `unapplied_writes` has the prepared writes of this segment that the index does not reflect.
-    fn verify_record(
+    fn verify_values(
         &self,
         record: &Record<'_>,
         content: &LogRecord,
-        unapplied_writes: &mut HashMap<u64, (Location, Key)>,
         counts: &mut SegmentCounts,
     ) -> Result<(), StoreError> {
-        let report_outdated = |location, key: &[u8]| {
-            self.outdated_keys.lock().insert(key.into());
-            self.report_row_fault(Impact::Index, location, key, OUTDATED_ENTRY_REASON)
-        };
-        let mut apply_decision = |decision: &Decision| {
-            let write = decision.prepare_sequence.and_then(|sequence| unapplied_writes.remove(&sequence));
-            if let Some((location, key)) = write.filter(|_| decision.outcome.is_committed()) {
-                report_outdated(location, &key);
-            }
-        };
-        match content {
-            LogRecord::Update { decision, .. } => decision.iter().for_each(apply_decision),
-            LogRecord::Decisions(packed) => {
-                unpack_decisions(packed, record)?.iter().for_each(|(_, decision)| apply_decision(decision));
-            }
-            _ => {}
+        // Without an index there is no collector, which would unpack them.
+        if let (LogRecord::Decisions(packed), None) = (content, self.index) {
+            unpack_decisions(packed, record)?;
         }
-        for (key, entry) in list_written_entries(record, content) {
-            match (self.verify_write(record, key, entry, counts)?, content) {
-                (false, _) => {}
-                (true, LogRecord::Prepare(_)) => {
-                    unapplied_writes.insert(record.sequence, (record.location, key.clone()));
-                }
-                (true, _) => report_outdated(record.location, key),
+        for (key, written) in list_written_entries(record, content) {
+            let Value::Location { offset, .. } = written.value else { continue };
+            counts.value_count += 1;
+            if is_value_intact(record, key, written.value) {
+                continue;
             }
+            counts.fault_count += 1;
+            let current = self.index.map(|index| index.get(key, ReadMode::Blocking)).transpose()?;
+            let impact = match current {
+                Some(Some(current)) if current.value == written.value => Impact::LiveValue,
+                _ if self.in_doubt_sequences.contains(&record.sequence) => Impact::InDoubtValue,
+                Some(_) => Impact::DeadValue,
+                None => Impact::UnknownValue,
+            };
+            let location = Location { offset, ..record.location };
+            self.report_row_fault(impact, location, key, "value checksum mismatch");
         }
         Ok(())
     }
@@ -258,13 +189,13 @@ impl Verifier<'_> {
         segment: SegmentId,
         mut collector: Option<&mut RecordCollector<'_>>,
     ) -> Result<SegmentCounts, StoreError> {
-        let (mut counts, mut unapplied_writes) = (SegmentCounts::default(), HashMap::new());
+        let mut counts = SegmentCounts::default();
         let mut earlier_fault_count = 0;
         let result = self.store.walk_segment(segment, |item| {
             let result = match item {
                 Item::Record(record, content) => {
                     counts.record_count += 1;
-                    self.verify_record(record, &content, &mut unapplied_writes, &mut counts).and_then(|()| {
+                    self.verify_values(record, &content, &mut counts).and_then(|()| {
                         collector.as_mut().map_or(Ok(()), |collector| collector.add_record(record))
                     })
                 }
@@ -284,78 +215,74 @@ impl Verifier<'_> {
         result.or_else(|error| self.report_error(error)).map(|()| counts)
     }
 
-    /// Reports each key whose last committed write is newer than `index`. `collectors` have had every record.
-    fn verify_last_writes(
+    /// Reports the difference between the index's entry for `key` and that of a rebuild, if it is a fault.
+    fn verify_entry(
         &self,
-        index: &Index,
-        sort: &LogSort<'_>,
-        collectors: Vec<RecordCollector<'_>>,
-    ) -> Result<(), StoreError> {
-        let threads = &mut vec![(); collectors.len()];
-        sort.pair_records(collectors, &self.store.directory, || Ok(()))?;
-        let verify_last_write = |(): &mut (), key: &[u8], written: &Entry| {
-            let current = index.get(key, ReadMode::Blocking)?.map(|current| current.value);
-            let Value::Location { segment, offset, .. } = written.value else { return Ok(false) };
+        key: &[u8],
+        current: Option<Entry>,
+        rebuilt: Option<Entry>,
+        damaged_segments: &BTreeSet<SegmentId>,
+    ) {
+        let is_log_complete = !self.has_unreadable_record.load(Ordering::Relaxed);
+        if let Some((rebuilt, location)) = rebuilt.zip(rebuilt.and_then(get_location)) {
             let reason = match current {
-                None => "the index lacks this row",
-                Some(value) if value == written.value => {
-                    "the index has this row, but a later commit has deleted it"
+                Some(current) if current.version < rebuilt.version => {
+                    Some("the index has an older version than this commit")
                 }
-                Some(_) => OUTDATED_ENTRY_REASON,
+                _ => (is_log_complete && current.and_then(get_location).is_none())
+                    .then_some("the index lacks this row"),
             };
-            if self.outdated_keys.lock().insert(key.into()) {
-                self.report_row_fault(
-                    Impact::Index,
-                    Location { segment: SegmentId(segment), offset },
-                    key,
-                    reason,
-                );
-            }
-            Ok::<_, StoreError>(false)
-        };
-        sort.entries.finish(threads, || Ok(()), verify_last_write).map(drop)
+            reason.inspect(|reason| self.report_row_fault(Impact::Index, location, key, reason));
+        }
+        let Some((current, location)) = current.zip(current.and_then(get_location)) else { return };
+        // The cleaner's copy of a value has the version of the original, and the index may have either.
+        if read_stored_value(&self.store.directory, key, current.value, ReadMode::Blocking).is_err() {
+            let (impact, reason) = match damaged_segments.contains(&location.segment) {
+                true => (Impact::LiveValue, "the value is damaged or missing"),
+                false => (Impact::Index, "the index points here, but the value is not here"),
+            };
+            self.report_row_fault(impact, location, key, reason);
+        } else if rebuilt.is_none() && is_log_complete {
+            let reason = "the index has this row, but a later commit has deleted it, or none has written it";
+            self.report_row_fault(Impact::Index, location, key, reason);
+        }
     }
 
-    /// Returns the number of entries that point into the log.
+    /// Returns the number of entries that point into the log. `rebuilt_index` is `None` if damage has stopped the sort.
     fn verify_entries(
         &self,
         index: &Index,
-        counts: &BTreeMap<SegmentId, SegmentCounts>,
+        rebuilt_index: Option<&Index>,
+        damaged_segments: &BTreeSet<SegmentId>,
+        thread_count: usize,
     ) -> Result<u64, StoreError> {
-        let mut entry_counts: BTreeMap<SegmentId, u64> = BTreeMap::new();
-        visit_locations(index, |_, location, _| *entry_counts.entry(location.segment).or_default() += 1)?;
-        let is_matched = |segment: &SegmentId| {
-            counts.get(segment).is_some_and(|counts| counts.live_value_count == entry_counts[segment])
+        let manifest = self.store.directory.get_manifest();
+        let is_in_intact_segment = |entry: Option<Entry>| {
+            entry.and_then(get_location).is_some_and(|Location { segment, .. }| {
+                manifest.segments.contains_key(&segment) && !damaged_segments.contains(&segment)
+            })
         };
-        if !entry_counts.keys().all(is_matched) {
-            visit_locations(index, |key, location, value| {
-                if is_matched(&location.segment)
-                    || read_stored_value(&self.store.directory, key, value, ReadMode::Blocking).is_ok()
-                {
-                    return;
-                }
-                if counts.get(&location.segment).is_some_and(|counts| counts.fault_count > 0) {
-                    self.report_row_fault(
-                        Impact::LiveValue,
-                        location,
-                        key,
-                        "the value is damaged or missing",
-                    );
-                } else {
-                    self.report_row_fault(
-                        Impact::Index,
-                        location,
-                        key,
-                        "the index points here, but the value is not here",
-                    );
-                }
-            })?;
-        }
-        Ok(entry_counts.values().sum())
+        compare_indexes(index, rebuilt_index, thread_count, |key, current, rebuilt| {
+            if rebuilt_index.is_some() || !is_in_intact_segment(current) {
+                self.verify_entry(key, current, rebuilt, damaged_segments);
+            }
+        })
     }
 }
 
+fn get_location(entry: Entry) -> Option<Location> {
+    let Value::Location { segment, offset, .. } = entry.value else { return None };
+    Some(Location { segment: SegmentId(segment), offset })
+}
+
 impl OfflineStore {
+    /// About the most bytes that a verification keeps in its sort directory.
+    pub fn estimate_sort_bytes(&self) -> u64 {
+        let Some(state) = &self.state else { return 0 };
+        let sizes = (ROW_SPACE..OUTCOME_SPACE).map(|key_space| state.index.measure_key_space(key_space));
+        SORT_BYTES_PER_INDEX_BYTE * sizes.map(|size| size.disk_bytes).sum::<u64>()
+    }
+
     /// [`Self::verify_with_sort_directory`], which sorts in memory.
     pub fn verify(
         &self,
@@ -374,7 +301,7 @@ impl OfflineStore {
     }
 
     /// Calls `on_progress` with the length of each finished segment, and `on_fault` as faults are found.
-    /// Fails only if a check cannot be made. `sort_directory` gets the keys of the deleted rows that the log still has.
+    /// Fails only if a check cannot be made. See [`Self::estimate_sort_bytes`] for `sort_directory`.
     pub fn verify_with_sort_directory(
         &self,
         sort_environment: &Environment,
@@ -389,7 +316,6 @@ impl OfflineStore {
             in_doubt_sequences: HashSet::new(),
             on_fault,
             reported_faults: Mutex::default(),
-            outdated_keys: Mutex::default(),
             has_unreadable_record: AtomicBool::new(!self.recovery_errors.is_empty()),
         };
         let (mut result, threads) = (Verification::default(), &mut vec![(); thread_count.max(1)]);
@@ -405,10 +331,8 @@ impl OfflineStore {
             verifier.index = is_intact.then_some(&state.index);
         }
 
-        let create_sort = |index| {
-            let sort = self.create_sort(sort_environment, sort_directory, threads.len(), BTreeSet::new());
-            sort.map(|sort| sort.with_compared_index(index))
-        };
+        let create_sort =
+            |_| self.create_sort(sort_environment, sort_directory, threads.len(), BTreeSet::new());
         let sort = match verifier.index.map(create_sort).transpose() {
             // A live list is damaged, which the pass reports.
             Err(StoreError::Log(error)) if Fault::from_corruption(&error).is_some() => None,
@@ -418,29 +342,32 @@ impl OfflineStore {
             Some(sort) => sort.create_collectors().into_iter().map(Some).collect(),
             None => Vec::from_iter(threads.iter().map(|()| None)),
         };
-        let counts = BTreeMap::from_iter(run_jobs(
-            &mut collectors,
-            self.list_segments(),
-            |collector, (segment, length)| {
-                let counts = verifier.verify_segment(segment, collector.as_mut())?;
-                on_progress(length.into());
-                Ok::<_, StoreError>((segment, counts))
-            },
-        )?);
-        for counts in counts.values() {
+        let counts = run_jobs(&mut collectors, self.list_segments(), |collector, (segment, length)| {
+            let counts = verifier.verify_segment(segment, collector.as_mut())?;
+            on_progress(length.into());
+            Ok::<_, StoreError>((segment, counts))
+        })?;
+        let mut damaged_segments = BTreeSet::new();
+        for (segment, counts) in counts {
             result.batch_count += counts.batch_count;
             result.record_count += counts.record_count;
             result.value_count += counts.value_count;
+            damaged_segments.extend((counts.fault_count > 0).then_some(segment));
         }
-        result.live_value_count =
-            verifier.index.map(|index| verifier.verify_entries(index, &counts)).transpose()?;
-        if let Some((index, sort)) = verifier.index.zip(sort.as_ref())
-            && !verifier.has_unreadable_record.load(Ordering::Relaxed)
-        {
+        if let Some(index) = verifier.index {
             let collectors = collectors.into_iter().flatten().collect();
-            verifier
-                .verify_last_writes(index, sort, collectors)
-                .or_else(|error| verifier.report_error(error))?;
+            let finish_sort = |sort| self.finish_sort(sort, collectors, sort_environment, sort_directory);
+            let rebuilt_index = match sort.as_ref().map(finish_sort).transpose() {
+                Ok(sorted) => sorted.map(|(index, _in_doubt)| index),
+                Err(error) => verifier.report_error(error).map(|()| None)?,
+            };
+            verifier.has_unreadable_record.fetch_or(rebuilt_index.is_none(), Ordering::Relaxed);
+            result.live_value_count = Some(verifier.verify_entries(
+                index,
+                rebuilt_index.as_ref(),
+                &damaged_segments,
+                threads.len(),
+            )?);
         }
         self.recovery_errors.iter().try_for_each(|error| verifier.report_error(error.clone()))?;
         Ok(result)

@@ -12,14 +12,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use xalog_index::{
-    Entry, Index, IndexBuilder, IndexOptions, Key, RepairPlan, SortBuffer, SortOptions, Value,
-};
+use xalog_index::{Entry, IndexBuilder, IndexOptions, Key, RepairPlan, SortBuffer, SortOptions, Value};
 use xalog_log::{Location, LogDirectory, LogError, Record, SegmentId};
-use xalog_platform::{
-    file_system::{FileSystem, ReadMode},
-    parallel::run_jobs,
-};
+use xalog_platform::{file_system::FileSystem, parallel::run_jobs};
 
 use crate::{
     error::StoreError,
@@ -60,7 +55,7 @@ pub struct LogSortOptions<'a> {
 /// What the threads share.
 pub struct LogSort<'a> {
     repair_plan: Option<&'a RepairPlan>,
-    compared_index: Option<&'a Index>,
+    omits_outcomes: bool,
     thread_count: usize,
     pub entries: IndexBuilder,
     /// Prepare records and decisions that did not meet within a segment.
@@ -88,7 +83,7 @@ impl<'a> LogSort<'a> {
             manifest.segments.keys().copied().filter(|segment| !options.damaged_segments.contains(segment));
         Ok(Self {
             repair_plan,
-            compared_index: None,
+            omits_outcomes: false,
             thread_count,
             entries: create_builder(options.output_directory, memory_limit / 4 * 3, usize::MAX)?,
             unpaired: create_builder(&pairing_directory, memory_limit / 4, size_of::<u64>())?,
@@ -98,10 +93,8 @@ impl<'a> LogSort<'a> {
         })
     }
 
-    /// Selects only the writes of which `index` has no version, or an earlier one, and no outcome. The sort drops
-    /// tombstones, so one for a row that `index` still has gets that row's location.
-    pub fn with_compared_index(self, index: &'a Index) -> Self {
-        Self { compared_index: Some(index), ..self }
+    pub fn without_outcomes(self) -> Self {
+        Self { omits_outcomes: true, ..self }
     }
 
     /// Returns one for each thread.
@@ -228,16 +221,9 @@ impl RecordCollector<'_> {
         Ok(())
     }
 
-    fn add_entry(&mut self, key: &[u8], mut entry: Entry) -> Result<(), StoreError> {
-        if let Some(index) = self.sort.compared_index {
-            if key[0] >= OUTCOME_SPACE {
-                return Ok(());
-            }
-            match index.get(key, ReadMode::Blocking)? {
-                Some(current) if current.version >= entry.version => return Ok(()),
-                Some(current) if entry.value == Value::Tombstone => entry.value = current.value,
-                _ => {}
-            }
+    fn add_entry(&mut self, key: &[u8], entry: Entry) -> Result<(), StoreError> {
+        if self.sort.omits_outcomes && key[0] >= OUTCOME_SPACE {
+            return Ok(());
         }
         if self.sort.repair_plan.is_none_or(|plan| plan.contains_key(key))
             && !self.live_lists.is_dead(&entry)?

@@ -9,10 +9,11 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
+use tempfile::TempDir;
 use xalog_backup::{check_backup, check_replica};
 use xalog_engine::{
     Environment, StoreError,
@@ -30,6 +31,7 @@ use crate::{
 };
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 16;
+const MAX_MEMORY_SORT_BYTES: u64 = 1 << 30;
 
 /// Check every checksum of a stopped node, a follower or a backup, and its index against its log
 ///
@@ -129,13 +131,40 @@ pub fn choose_thread_count(threads: Option<NonZeroUsize>, store: &OfflineStore) 
     })
 }
 
-/// Sorts in memory only if the temporary directory is not writable, as in a container with a read-only root, or fills up.
+/// Fails at once if the sort of a large store would fill the temporary directory after hours.
+fn create_sort_directory(sort_bytes: u64) -> Result<TempDir> {
+    let advice =
+        format!("set TMPDIR to a directory with {} free, in which the keys are sorted", ByteSize(sort_bytes));
+    let directory = tempfile::tempdir().context(advice.clone())?;
+    let available_bytes = Environment::from_os().file_system.get_available_bytes(directory.path())?;
+    ensure!(
+        available_bytes >= sort_bytes,
+        "{:?} has {} free; {advice}",
+        std::env::temp_dir(),
+        ByteSize(available_bytes)
+    );
+    Ok(directory)
+}
+
+/// A small store is sorted in memory if the temporary directory is not writable, as in a container with a read-only
+/// root, or fills up.
 fn verify_files(
     store: &OfflineStore,
     thread_count: usize,
     on_progress: &(dyn Fn(u64) + Sync),
     on_fault: &(dyn Fn(Fault) + Sync),
-) -> Result<Verification, StoreError> {
+) -> Result<Verification> {
+    let (environment, sort_bytes) = (Environment::from_os(), store.estimate_sort_bytes());
+    if sort_bytes > MAX_MEMORY_SORT_BYTES {
+        let directory = create_sort_directory(sort_bytes)?;
+        return Ok(store.verify_with_sort_directory(
+            &environment,
+            directory.path(),
+            thread_count,
+            on_progress,
+            on_fault,
+        )?);
+    }
     let reported_faults = Mutex::new(BTreeSet::new());
     let on_new_fault = |fault: Fault| {
         if reported_faults.lock().expect("no holder panics").insert((fault.path.clone(), fault.offset)) {
@@ -143,17 +172,17 @@ fn verify_files(
         }
     };
     if let Ok(directory) = tempfile::tempdir() {
-        let (environment, path) = (Environment::from_os(), directory.path());
+        let path = directory.path();
         match store.verify_with_sort_directory(&environment, path, thread_count, on_progress, &on_new_fault) {
             Err(error) if error.is_storage_full() => {
                 eprintln!(
                     "note: TMPDIR is too small, so the check starts again, and sorts in memory: {error}"
                 );
             }
-            result => return result,
+            result => return Ok(result?),
         }
     }
-    store.verify(thread_count, on_progress, &on_new_fault)
+    Ok(store.verify(thread_count, on_progress, &on_new_fault)?)
 }
 
 /// Lists the faults of a restored store that has `damaged_segments`, and fails if they may affect a row.

@@ -16,7 +16,7 @@ use std::{
 
 use tokio::time::{Instant, timeout};
 use xalog_engine::{
-    INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
+    INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, ScrubPosition,
     offline::OfflineStore,
     ownership::{LOST_AND_FOUND_NAME, REPLICA_COPY_FILE_NAME, check_entries, find_entry},
     replication::REPLICA_FILE_NAME,
@@ -35,6 +35,7 @@ use xalog_replication::{
     transfer::{Pace, Transfer, TransferProgress},
 };
 
+pub use self::checked_copy::KeptFileCheck;
 use self::checked_copy::{
     FileOrigin, discard_staged_files, find_damaged_files, mark_damaged_files, remove_index,
     restage_damaged_files, stage_files,
@@ -121,6 +122,7 @@ pub struct StoreBackup<'a> {
     file_set: Option<FileSet>,
     /// The node releases the files of a base before it refuses a write.
     pub is_archive_base: bool,
+    pub kept_file_check: KeptFileCheck,
 }
 
 async fn wait_for_response<T>(
@@ -156,6 +158,7 @@ impl<'a> StoreBackup<'a> {
             node,
             file_set: None,
             is_archive_base: false,
+            kept_file_check: KeptFileCheck::default(),
         })
     }
 
@@ -218,8 +221,8 @@ impl<'a> StoreBackup<'a> {
             accept_missing_index()?;
         }
         let mut damage = Vec::from_iter(replica.get_damage().map(|error| error.to_string()));
-        let damaged_names =
-            self.renew_lease_during(&file_set, mark_damaged_files(replica, &file_set)).await?;
+        let check_kept_files = mark_damaged_files(replica, &file_set, self.kept_file_check);
+        let (damaged_names, last_checked_file) = self.renew_lease_during(&file_set, check_kept_files).await?;
         damage.extend(damaged_names.iter().map(|name| format!("{name} is damaged")));
         let last_reply_time = Arc::new(Mutex::new(Instant::now()));
         let connect = || {
@@ -248,6 +251,10 @@ impl<'a> StoreBackup<'a> {
         let (environment, directory) = (&replica.files.environment, &replica.files.data_directory);
         if let Some(state) = ReplicaState::read(environment, directory)? {
             state.repair_files(environment, directory)?;
+        }
+        // Only now are the damaged files among those replaced.
+        if last_checked_file.is_some() {
+            ScrubPosition::new(environment, directory).write_last_file(last_checked_file).await;
         }
         Ok(CopyReport { summary, damage, truncation: None })
     }
@@ -428,7 +435,7 @@ pub(crate) async fn restore_file_set(
 ) -> Result<CopyReport> {
     let replica = open_destination(environment, data_directory, Role::Restored)?;
     check_history(&replica, &file_set)?;
-    mark_damaged_files(&replica, &file_set).await?;
+    mark_damaged_files(&replica, &file_set, KeptFileCheck::All).await?;
     let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.clone(), replica.connect())))?;
     let damaged_files = stage_files(&replica, &transfer, &file_set, progress).await?;
     let damaged_files = restage_damaged_files(&replica, &transfer, &file_set, damaged_files).await?;

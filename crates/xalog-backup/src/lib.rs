@@ -7,8 +7,8 @@ mod indexed_file_set;
 mod rehearsal;
 
 pub use backup::{
-    BackupTip, CopyReport, StoreBackup, back_up_store, check_backup, check_replica, restore_rehearsal_store,
-    restore_store,
+    BackupTip, CopyReport, KeptFileCheck, StoreBackup, back_up_store, check_backup, check_replica,
+    restore_rehearsal_store, restore_store,
 };
 pub use cut_restore::{CutSource, RestoreProgress, StoreCut, restore_cut};
 pub use fleet_check::{CheckedStore, FleetCheckPlan, PlannedRecord, build_confirmation, plan_fleet_check};

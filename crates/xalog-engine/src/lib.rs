@@ -36,7 +36,10 @@ mod trace;
 mod tuning;
 mod xa;
 
-pub use background::scrub::scrub_files;
+pub use background::{
+    scrub::scrub_files,
+    scrub_position::{ScrubPosition, ScrubbedFile},
+};
 pub use engine::Engine;
 pub use error::{Failure, StoreError};
 pub use format::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, branch_id::BranchId, records};

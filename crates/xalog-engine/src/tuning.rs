@@ -198,6 +198,8 @@ pub const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(30);
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// One pass over 2 TB takes a day and a half.
 pub const SCRUB_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// A restart repeats at most this much of a pass, which is about a minute.
+pub const MAX_UNSAVED_SCRUB_BYTES: u64 = 1 << 30;
 /// A smaller file counts as this many bytes, because its open and the wake-up cost as much.
 pub const MIN_SCRUB_FILE_BYTES: u64 = 256 << 10;
 /// After a check has failed for lack of file descriptors or memory.

@@ -1,5 +1,7 @@
 //! A file set describes a store at one log tip, as files whose versions identify their content.
 
+mod saved_headers;
+
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -23,6 +25,7 @@ use xalog_platform::{
     file_system::{File, ReadMode},
 };
 
+use self::saved_headers::{MAX_UNSAVED_COUNT, SegmentHeader};
 use crate::error::{ReplicationError, Result, fail};
 
 pub const MAX_CHUNK_SIZE: u32 = 4 << 20;
@@ -184,8 +187,15 @@ pub struct StoreFiles {
     pub index_directory: PathBuf,
     /// Set for a member's directory.
     pub history_retention: std::sync::OnceLock<xalog_log::HistoryRetention>,
-    /// Each segment that no longer grows, in descending order, with the incarnation of its first batch and its length.
-    headers: Mutex<Vec<(SegmentId, u64, u64)>>,
+    known_headers: Mutex<KnownHeaders>,
+}
+
+#[derive(Default)]
+struct KnownHeaders {
+    /// In descending order.
+    headers: Vec<SegmentHeader>,
+    /// `None` unless [`StoreFiles::enable_saved_headers`] was called.
+    unsaved_count: Option<usize>,
 }
 
 impl StoreFiles {
@@ -196,7 +206,7 @@ impl StoreFiles {
             log_directory: data_directory.join(LOG_DIRECTORY_NAME),
             index_directory: data_directory.join(INDEX_DIRECTORY_NAME),
             history_retention: Default::default(),
-            headers: Mutex::default(),
+            known_headers: Mutex::default(),
         }
     }
 
@@ -299,13 +309,18 @@ impl StoreFiles {
 
     /// The incarnation of the first batch of `segment`, if an earlier call has read its header.
     pub(crate) fn find_known_incarnation(&self, segment: SegmentId) -> Option<u64> {
-        let headers = self.headers.lock();
+        let headers = &self.known_headers.lock().headers;
         headers.iter().find(|(known, ..)| *known == segment).map(|(_, incarnation, _)| *incarnation)
     }
 
     /// Must be called when a listed segment is replaced.
     pub fn forget_headers(&self) {
-        self.headers.lock().clear();
+        self.known_headers.lock().headers.clear();
+    }
+
+    /// For a directory with a scrub, which finds the truncated segments that a listing then no longer does.
+    pub fn enable_saved_headers(&self) {
+        self.known_headers.lock().unsaved_count.get_or_insert(0);
     }
 
     /// Lists the checkpoint's tables that exist with the right length, and whether those are all.
@@ -331,7 +346,12 @@ impl StoreFiles {
         salt: u64,
         tip: Option<LogTip>,
     ) -> Result<Vec<SegmentEntry>> {
-        let mut headers = self.headers.lock();
+        let KnownHeaders { headers, unsaved_count } = &mut *self.known_headers.lock();
+        let mut unsaved_count =
+            unsaved_count.as_mut().filter(|_| manifest.segments.len() > MAX_UNSAVED_COUNT);
+        if let Some(tip) = tip.filter(|_| headers.is_empty() && unsaved_count.is_some()) {
+            *headers = self.load_headers(manifest, salt, tip)?;
+        }
         let (mut old_headers, mut new_headers) =
             (headers.iter().peekable(), Vec::with_capacity(headers.len()));
         let mut later_incarnation = tip.map(|tip| tip.incarnation);
@@ -358,6 +378,9 @@ impl StoreFiles {
             };
             if old_header.is_some() || (tip.is_some() && last_head.is_none()) {
                 new_headers.extend(incarnation.map(|incarnation| (segment, incarnation, length)));
+                if let Some(count) = &mut unsaved_count {
+                    **count += usize::from(old_header.is_none() && incarnation.is_some());
+                }
             }
             let version = match last_head {
                 Some(tip) if tip.next_batch.segment == segment => {
@@ -373,6 +396,10 @@ impl StoreFiles {
             entries.extend(version.map(|version| SegmentEntry { segment, length, version }));
         }
         *headers = new_headers;
+        if let Some(count) = unsaved_count.filter(|count| **count >= MAX_UNSAVED_COUNT) {
+            self.save_headers(manifest, salt, headers);
+            *count = 0;
+        }
         entries.reverse();
         Ok(entries)
     }

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::{sync::SetOnce, time::sleep};
-use xalog_engine::{FollowerReserve, Promotion, StoreError};
+use xalog_engine::{FollowerReserve, Promotion, ScrubPosition, ScrubbedFile, StoreError, scrub_files};
 use xalog_log::{IoAction, Location, LogError, LogTip, Manifest};
 use xalog_platform::Environment;
 
@@ -78,6 +78,7 @@ impl Follower {
     ) -> Result<Arc<Self>> {
         let reserve = FollowerReserve::new(environment, data_directory);
         let replica = Replica::create(&reserve.environment, data_directory)?;
+        replica.files.enable_saved_headers();
         damage.into_iter().for_each(|error| replica.report_damage(error));
         let mut lost_record = None;
         if let Some(error) = replica.get_damage() {
@@ -174,12 +175,18 @@ impl Follower {
                 let job =
                     move || replica.require_log().map(|(directory, tip)| directory.list_used_segments(tip));
                 match run_blocking(environment, job).await {
-                    Ok(segments) => return segments,
+                    Ok(segments) => {
+                        return segments
+                            .into_iter()
+                            .map(|(segment, length)| (ScrubbedFile::Segment(segment), length))
+                            .collect();
+                    }
                     Err(_) => sleep(SCRUB_RETRY_DELAY).await,
                 }
             }
         };
-        let check_segment = |segment| async move {
+        let check_segment = |file, _| async move {
+            let ScrubbedFile::Segment(segment) = file else { return };
             let start_check = || {
                 let replica = self.replica.clone();
                 run_blocking(environment, move || replica.check_segment(segment))
@@ -193,10 +200,11 @@ impl Follower {
                 sleep(SCRUB_RETRY_DELAY).await;
             }
         };
+        let position = ScrubPosition::new(environment, &self.replica.files.data_directory);
         tokio::select! {
             biased;
             failure = self.failure.wait() => failure.clone(),
-            () = xalog_engine::scrub_files(list_segments, check_segment) => unreachable!("scrubbing never ends"),
+            () = scrub_files(position, list_segments, check_segment) => unreachable!("scrubbing never ends"),
             never = self.repeat_repair_requests() => match never {},
         }
     }

@@ -52,6 +52,7 @@ fn describe_pinned_store(
 
 impl OpenStore {
     pub fn new(engine: Engine, files: StoreFiles) -> Arc<Self> {
+        files.enable_saved_headers();
         Arc::new(Self {
             engine,
             files: Arc::new(files),

@@ -22,7 +22,7 @@ use xalog_engine::{
 };
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME,
-    SYNCED_POSITION_FILE_NAME, SegmentId, batch::BLOCK_SIZE, metadata_file,
+    Manifest, SYNCED_POSITION_FILE_NAME, SegmentId, batch::BLOCK_SIZE, metadata_file,
 };
 use xalog_platform::file_system::{File, FileSystem};
 
@@ -406,13 +406,15 @@ impl Staging {
     /// For an installation that replaces the log, which must be closed.
     pub fn replace_manifest(&self, installation: &Installation) -> Result<()> {
         let mut manifest = installation.file_set.manifest.clone();
-        *manifest.segments = self.measure_segments(installation, &BTreeMap::new())?;
+        let manifest_path = self.files.log_directory.join(MANIFEST_FILE_NAME);
+        let previous = metadata_file::read::<Manifest>(self.get_file_system(), &manifest_path).ok().flatten();
+        let mut known_lengths =
+            previous.as_ref().map(|previous| BTreeMap::clone(&previous.segments)).unwrap_or_default();
+        known_lengths.remove(&installation.file_set.tip.next_batch.segment);
+        *manifest.segments = self.measure_segments(installation, &known_lengths)?;
         let keeps_history =
             self.files.history_retention.get().is_some_and(|retention| retention.is_enabled());
-        let manifest_path = self.files.log_directory.join(MANIFEST_FILE_NAME);
-        if keeps_history
-            && let Ok(Some(previous)) = metadata_file::read(self.get_file_system(), &manifest_path)
-        {
+        if let Some(previous) = previous.filter(|_| keeps_history) {
             manifest.inherit_history_segments(&previous);
         }
         let replace = |name, bytes: Vec<u8>| {

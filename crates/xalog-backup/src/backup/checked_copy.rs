@@ -1,14 +1,17 @@
 //! Copies a file set's files into a backup or a restored directory, and reads every one of them back.
 //!
-//! A member has a scrub and a live source. These directories have neither, so a run checks both the files
-//! that it keeps and those that it receives, before it installs any.
+//! A member has a scrub and a live source. These directories have neither, so a run checks the files that it
+//! receives, and a part of those that it keeps, before it installs any.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering},
 };
 
-use xalog_engine::offline::{TableChecker, create_overlay, is_segment_intact};
+use xalog_engine::{
+    ScrubPosition, ScrubbedFile,
+    offline::{TableChecker, create_overlay, is_segment_intact},
+};
 use xalog_log::{IoAction, IoContext, LogError, metadata_file};
 use xalog_platform::parallel::run_jobs;
 use xalog_replication::{
@@ -23,6 +26,22 @@ use super::REREAD_DELAYS;
 
 /// For each store. A fleet backup checks all of its stores at once.
 const MAX_CHECK_THREAD_COUNT: usize = 4;
+
+/// Which of the files that a run keeps it reads.
+#[derive(Clone, Copy, Debug)]
+pub enum KeptFileCheck {
+    All,
+    /// As many bytes as the run copies, and at least `min_bytes`. Each run continues after the last one's files.
+    Rotating {
+        min_bytes: u64,
+    },
+}
+
+impl Default for KeptFileCheck {
+    fn default() -> Self {
+        Self::Rotating { min_bytes: 1 << 30 }
+    }
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FileOrigin {
@@ -102,17 +121,54 @@ pub async fn find_damaged_files(
     run_blocking(&replica.files.environment, job).await
 }
 
+fn to_scrubbed_file(file: &FileEntry) -> Option<ScrubbedFile> {
+    let to_table = || Some(ScrubbedFile::Table { number: file.name.split_once('.')?.0.parse().ok()? });
+    file.get_segment().map(ScrubbedFile::Segment).or_else(to_table)
+}
+
+/// Divides `files` into those that follow `last_file` cyclically, up to `byte_count`, and the others.
+fn split_files_after(
+    mut files: Vec<FileEntry>,
+    last_file: Option<ScrubbedFile>,
+    byte_count: u64,
+) -> (Vec<FileEntry>, Vec<FileEntry>) {
+    files.sort_by_cached_key(|file| (to_scrubbed_file(file) <= last_file, to_scrubbed_file(file)));
+    let mut selected_bytes = 0;
+    let is_selected = |file: &&FileEntry| {
+        selected_bytes += file.length;
+        selected_bytes - file.length < byte_count
+    };
+    let other_files = files.split_off(files.iter().take_while(is_selected).count());
+    (files, other_files)
+}
+
 /// Makes the next copy of `file_set` replace the damaged files that it would keep or resume with. Returns the
-/// names of the former.
-pub async fn mark_damaged_files(replica: &Arc<Replica>, file_set: &FileSet) -> Result<Vec<String>> {
-    let missing_files = replica.connect().list_missing_files(file_set).await?;
-    let damaged_files = find_damaged_files(replica, file_set, FileOrigin::Installed, &missing_files).await?;
+/// names of the former, and the position at which the next check continues, if this one has omitted files.
+pub async fn mark_damaged_files(
+    replica: &Arc<Replica>,
+    file_set: &FileSet,
+    check: KeptFileCheck,
+) -> Result<(Vec<String>, Option<ScrubbedFile>)> {
+    let mut unread_files = replica.connect().list_missing_files(file_set).await?;
+    let mut last_file = None;
+    if let KeptFileCheck::Rotating { min_bytes } = check {
+        let missing_names = BTreeSet::from_iter(unread_files.iter().map(|file| &file.name));
+        let kept_files =
+            file_set.files.iter().filter(|file| !missing_names.contains(&file.name)).cloned().collect();
+        let position = ScrubPosition::new(&replica.files.environment, &replica.files.data_directory);
+        let byte_count = min_bytes.max(unread_files.iter().map(|file| file.length).sum());
+        let (read_files, omitted_files) =
+            split_files_after(kept_files, position.read_last_file().await, byte_count);
+        last_file = read_files.last().and_then(to_scrubbed_file).filter(|_| !omitted_files.is_empty());
+        unread_files.extend(omitted_files);
+    }
+    let damaged_files = find_damaged_files(replica, file_set, FileOrigin::Installed, &unread_files).await?;
     let names: Vec<String> = damaged_files.into_iter().map(|file| file.name).collect();
     replica.damaged_names.lock().extend(names.iter().cloned());
     // What an interrupted run has staged says nothing about the source's present copy.
     let staged_files = find_damaged_files(replica, file_set, FileOrigin::StagedEarlier, &[]).await?;
     discard_staged_files(replica, file_set, &staged_files)?;
-    Ok(names)
+    Ok((names, last_file))
 }
 
 /// Deletes the staged copies of `files`, which are among those of `file_set`.

@@ -596,3 +596,61 @@ async fn a_fleet_restore_on_a_nearly_full_volume_succeeds_or_fails_and_resumes()
         assert_eq!(store.list_in_doubt_xids().unwrap(), [], "{free_bytes}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn successive_runs_check_the_kept_files_in_rotation_and_repair_each_once() {
+    let source_disk = SimulatedDisk::new(1);
+    create_store(&create_environment(&source_disk), Path::new(DATA_DIRECTORY)).unwrap();
+    let options = EngineOptions { segment_size: 64 << 10, ..EngineOptions::default() };
+    let engine = Engine::open(
+        create_environment(&source_disk),
+        Path::new(DATA_DIRECTORY),
+        options,
+        &Default::default(),
+    )
+    .unwrap();
+    for index in 0..8 {
+        let request = ExecuteRequest {
+            xid: Some(Xid { format_id: 1, global_transaction_id: vec![index], branch_qualifier: Vec::new() }),
+            operations: vec![xalog_client::operation::put(vec![index], vec![1; 64 << 10])],
+            completion: Completion::Commit.into(),
+            ..Default::default()
+        };
+        engine.handle_durably(xalog_proto::Request::Execute(request), &"test".into()).await.unwrap();
+    }
+    engine.write_checkpoint().await.unwrap();
+    engine.close().await;
+    let (source, disk) = (open_source(&source_disk), SimulatedDisk::new(2));
+    back_up_to_disk(&source, &disk).await.unwrap();
+    let mut files = source.0.describe_store().unwrap().files;
+    files.retain(|file| file.get_segment().is_some());
+    let damaged_files = &files[2..6];
+    let damage_files = || {
+        damaged_files.iter().for_each(|file| disk.flip_bit(format!("/backup/log/{}", file.name), 8192, 0));
+    };
+    let run_backup = async |kept_file_check| {
+        let (environment, directory) = (create_environment(&disk), Path::new(BACKUP_DIRECTORY));
+        let mut backup = StoreBackup::new(&environment, &source, "node", LEASE_DURATION, directory).unwrap();
+        backup.kept_file_check = kept_file_check;
+        backup.open_file_set().await.unwrap();
+        let report = backup.copy_file_set(&TransferProgress::default()).await.unwrap();
+        backup.close().await;
+        report.damage
+    };
+    let expected_damage =
+        Vec::from_iter(damaged_files.iter().map(|file| format!("{} is damaged", file.name)));
+    let file_count = source.0.describe_store().unwrap().files.len();
+    for _pass in 0..2 {
+        damage_files();
+        let mut reported_damage = Vec::new();
+        for _ in 0..file_count {
+            let damage = run_backup(KeptFileCheck::Rotating { min_bytes: 1 }).await;
+            assert!(damage.len() <= 1, "{damage:?}");
+            reported_damage.extend(damage);
+        }
+        assert_eq!(reported_damage, expected_damage);
+    }
+    damage_files();
+    assert_eq!(run_backup(KeptFileCheck::All).await, expected_damage);
+    assert_eq!(verify_backup(&disk), Some(8));
+}

@@ -12,27 +12,42 @@ use tokio::time::sleep;
 use xalog_log::{LogError, SegmentId};
 use xalog_platform::thread_priority::ThreadPriority;
 
+use super::scrub_position::{ScrubPosition, ScrubbedFile};
 use crate::{
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer},
     cleaner::Cleaner,
     error::StoreError,
     store_view::StoreView,
     tuning::{
-        FIRST_SCRUB_DELAY, MIN_SCRUB_FILE_BYTES, SCRUB_BYTES_PER_SECOND, SCRUB_INTERVAL, SCRUB_RETRY_DELAY,
+        FIRST_SCRUB_DELAY, MAX_UNSAVED_SCRUB_BYTES, MIN_SCRUB_FILE_BYTES, SCRUB_BYTES_PER_SECOND,
+        SCRUB_INTERVAL, SCRUB_RETRY_DELAY,
     },
 };
 
-/// Never returns. `list_files` returns the files of one pass, with their lengths.
-pub async fn scrub_files<T, L: Future<Output = Vec<(T, u64)>>, C: Future>(
+/// Never returns. `list_files` returns the files of one pass, with their lengths. The first pass resumes at `position`.
+pub async fn scrub_files<L: Future<Output = Vec<(ScrubbedFile, u64)>>, C: Future>(
+    position: ScrubPosition,
     list_files: impl Fn() -> L,
-    check_file: impl Fn(T) -> C,
+    check_file: impl Fn(ScrubbedFile, u64) -> C,
 ) {
     sleep(FIRST_SCRUB_DELAY).await;
+    let mut saved_file = position.read_last_file().await;
     loop {
-        for (file, length) in list_files().await {
-            check_file(file).await;
-            sleep(Duration::from_secs_f64(length.max(MIN_SCRUB_FILE_BYTES) as f64 / SCRUB_BYTES_PER_SECOND))
-                .await;
+        let (mut files, mut unsaved_bytes) = (list_files().await, 0);
+        files.retain(|(file, _)| Some(*file) > saved_file);
+        files.sort_unstable();
+        for (file, length) in files {
+            check_file(file, length).await;
+            let byte_count = length.max(MIN_SCRUB_FILE_BYTES);
+            unsaved_bytes += byte_count;
+            if unsaved_bytes >= MAX_UNSAVED_SCRUB_BYTES {
+                (saved_file, unsaved_bytes) = (Some(file), 0);
+                position.write_last_file(saved_file).await;
+            }
+            sleep(Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND)).await;
+        }
+        if saved_file.take().is_some() {
+            position.write_last_file(None).await;
         }
         sleep(SCRUB_INTERVAL).await;
     }
@@ -43,13 +58,6 @@ pub(crate) struct Scrubber {
     pub checked_bytes: AtomicU64,
     /// Those that no follower has repaired. The cleaner may have removed some since.
     pub damaged_segments: Mutex<BTreeSet<SegmentId>>,
-}
-
-#[derive(Clone, Copy)]
-enum StoreFile {
-    Checkpoint,
-    Table { number: u64 },
-    Segment(SegmentId),
 }
 
 impl Scrubber {
@@ -65,19 +73,21 @@ impl Scrubber {
         let list_files = || async {
             let tables = store.state.index.list_tables().into_iter();
             let segments = store.log.list_used_segments(store.log.get_tip()).into_iter();
-            std::iter::once((StoreFile::Checkpoint, checkpointer.get_published().file_length))
-                .chain(tables.map(|table| (StoreFile::Table { number: table.number }, table.length)))
-                .chain(segments.map(|(segment, length)| (StoreFile::Segment(segment), length)))
-                .map(|(file, length)| ((file, length), length))
+            std::iter::once((ScrubbedFile::Checkpoint, checkpointer.get_published().file_length))
+                .chain(tables.map(|table| (ScrubbedFile::Table { number: table.number }, table.length)))
+                .chain(segments.map(|(segment, length)| (ScrubbedFile::Segment(segment), length)))
                 .collect()
         };
         let report_error = &report_error;
-        scrub_files(list_files, |(file, length)| async move {
+        let position = ScrubPosition::from_index_directory(store.environment, &checkpointer.index_directory);
+        scrub_files(position, list_files, |file, length| async move {
             loop {
                 let result = match file {
-                    StoreFile::Checkpoint => check_checkpoint(store, checkpointer).await,
-                    StoreFile::Table { number } => store.state.index.verify_table(number).map_err(Into::into),
-                    StoreFile::Segment(segment) => self.check_segment(store, segment).await,
+                    ScrubbedFile::Checkpoint => check_checkpoint(store, checkpointer).await,
+                    ScrubbedFile::Table { number } => {
+                        store.state.index.verify_table(number).map_err(Into::into)
+                    }
+                    ScrubbedFile::Segment(segment) => self.check_segment(store, segment).await,
                 };
                 match result {
                     Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
@@ -88,7 +98,7 @@ impl Scrubber {
                 }
             }
             // The cleaner may have removed the segment. After any other error, the next scrub tries again.
-            if let StoreFile::Segment(segment) = file
+            if let ScrubbedFile::Segment(segment) = file
                 && store.log.has_unbound_checksums(segment).unwrap_or(false)
             {
                 cleaner.report_unbound_segment(segment);
@@ -130,5 +140,43 @@ async fn check_checkpoint(store: StoreView<'_>, checkpointer: &Checkpointer) -> 
             tracing::warn!(path = %path.display(), "replacing a damaged or missing checkpoint");
             checkpointer.trigger.request_run().await
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use tokio::time::timeout;
+    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pass_resumes_after_a_restart_and_the_next_one_starts_at_the_first_file() {
+        let environment = SimulatedScheduler::new(1).create_environment(&SimulatedDisk::new(1));
+        environment.file_system.create_directory(Path::new("/data/index")).unwrap();
+        let file_length = MAX_UNSAVED_SCRUB_BYTES / 2;
+        let file_duration = Duration::from_secs_f64(file_length as f64 / SCRUB_BYTES_PER_SECOND);
+        let run_process = async |file_count: u32| {
+            let numbers = Mutex::new(Vec::new());
+            let list_files = || async {
+                (0..7).rev().map(|number| (ScrubbedFile::Table { number }, file_length)).collect()
+            };
+            let check_file = |file, _| {
+                let ScrubbedFile::Table { number } = file else { panic!("{file:?}") };
+                numbers.lock().push(number);
+                async {}
+            };
+            let scrub =
+                scrub_files(ScrubPosition::new(&environment, Path::new("/data")), list_files, check_file);
+            timeout(FIRST_SCRUB_DELAY + file_duration * file_count - file_duration / 2, scrub)
+                .await
+                .unwrap_err();
+            numbers.into_inner()
+        };
+        assert_eq!(run_process(3).await, [0, 1, 2]);
+        assert_eq!(run_process(9).await, [2, 3, 4, 5, 6]);
+        assert_eq!(run_process(2).await, [0, 1]);
     }
 }

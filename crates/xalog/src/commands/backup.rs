@@ -13,7 +13,9 @@ use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
 use tokio::time::timeout;
-use xalog_backup::{CopyReport, StoreBackup, open_indexed_file_set, restore_rehearsal_store, restore_store};
+use xalog_backup::{
+    CopyReport, KeptFileCheck, StoreBackup, open_indexed_file_set, restore_rehearsal_store, restore_store,
+};
 use xalog_client::{find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_replication::{
@@ -117,6 +119,9 @@ pub struct BackupArguments {
     /// Print the result as a JSON object
     #[arg(long)]
     json: bool,
+    /// Read and repair every file of the earlier backup [default: as many bytes as are copied, and at least 1 GiB]
+    #[arg(long)]
+    check_all: bool,
     /// With --endpoints: a node that has held commits for this long resumes them, and the backup fails
     #[arg(long, value_name = "DURATION", default_value = "500ms", value_parser = parse_duration, requires = "endpoints")]
     hold_timeout: Duration,
@@ -125,8 +130,9 @@ pub struct BackupArguments {
 }
 
 pub async fn run_backup(
-    BackupArguments { backup_directory, json, hold_timeout, fleet }: BackupArguments,
+    BackupArguments { backup_directory, json, check_all, hold_timeout, fleet }: BackupArguments,
 ) -> Result<()> {
+    let kept_file_check = if check_all { KeptFileCheck::All } else { KeptFileCheck::default() };
     if fleet.is_fleet() {
         raise_open_file_limit();
         let run_attempt = async |_, stores: Vec<AttemptStore>| {
@@ -136,6 +142,7 @@ pub async fn run_backup(
                 &store_ids.collect(),
                 FleetDirectory(&backup_directory),
                 hold_timeout,
+                kept_file_check,
                 json,
             )
             .await
@@ -159,8 +166,14 @@ pub async fn run_backup(
             store_id: store_id.or(connection.store_id),
             ..connection.clone()
         };
-        back_up_single_store(&connection, has_several_addresses || attempt_index > 0, &backup_directory, json)
-            .await
+        back_up_single_store(
+            &connection,
+            has_several_addresses || attempt_index > 0,
+            &backup_directory,
+            kept_file_check,
+            json,
+        )
+        .await
     };
     repeat_after_leader_change(&[&connection.endpoint], &connection.build_client_options()?, run_attempt)
         .await
@@ -170,6 +183,7 @@ async fn back_up_single_store(
     connection: &ConnectionArguments,
     searches_for_leader: bool,
     backup_directory: &Path,
+    kept_file_check: KeptFileCheck,
     json: bool,
 ) -> Result<()> {
     let (environment, transport) =
@@ -182,6 +196,7 @@ async fn back_up_single_store(
     let copy = async |progress: &_| {
         let mut backup =
             StoreBackup::new(&environment, &transport, &address, connection.timeout, backup_directory)?;
+        backup.kept_file_check = kept_file_check;
         let result = async {
             open_indexed_file_set(&mut backup, &address, &transport.0).await?;
             backup.copy_file_set(progress).await

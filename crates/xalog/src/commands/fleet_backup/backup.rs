@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
-use xalog_backup::{StoreBackup, open_indexed_file_set};
+use xalog_backup::{KeptFileCheck, StoreBackup, open_indexed_file_set};
 use xalog_client::{AdminClient, Client, ClientOptions, find_leader_address};
 use xalog_engine::Environment;
 use xalog_replication::{FileSetSummary, TransferProgress, grpc::GrpcTransport};
@@ -147,6 +147,7 @@ pub async fn back_up_fleet(
     expected_ids: &BTreeMap<&str, [u8; 16]>,
     directory: FleetDirectory<'_>,
     hold_timeout: Duration,
+    kept_file_check: KeptFileCheck,
     json: bool,
 ) -> Result<()> {
     let stores = identify_stores(fleet, expected_ids).await?;
@@ -166,13 +167,15 @@ pub async fn back_up_fleet(
     let earlier_xids = run_on_stores(&stores, waits).await?;
     let mut backups = Vec::new();
     for (store, path) in stores.iter().zip(&paths) {
-        backups.push(StoreBackup::new(
+        let mut backup = StoreBackup::new(
             &environment,
             &transport,
             &store.leader_address,
             fleet.connection.timeout,
             path,
-        )?);
+        )?;
+        backup.kept_file_check = kept_file_check;
+        backups.push(backup);
     }
     let progress: Vec<TransferProgress> = stores.iter().map(|_| TransferProgress::default()).collect();
     let result = async {

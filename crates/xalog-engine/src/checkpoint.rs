@@ -75,6 +75,18 @@ pub struct EncodedBranches {
     newest_output: Option<SealedIdentity>,
 }
 
+/// Writes the branches as they were read.
+#[cfg(feature = "generator")]
+impl Serialize for EncodedBranches {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        use serde::ser::SerializeTuple;
+        let bytes = self.file.as_ref().map_or(&[][..], |(_, bytes, range)| &bytes[range.clone()]);
+        let mut tuple = serializer.serialize_tuple(bytes.len())?;
+        bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
+}
+
 impl Checkpoint<EncodedBranches> {
     /// Returns `None` if the file at `path` does not exist.
     pub fn read_file(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Self>, LogError> {

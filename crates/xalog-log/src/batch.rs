@@ -6,6 +6,8 @@
 
 pub(crate) mod copy;
 pub mod padding;
+#[cfg(feature = "generator")]
+pub mod sparse_writer;
 
 use std::ops::Range;
 

@@ -83,7 +83,11 @@ impl RecordBuffer {
     }
 
     #[inline]
-    fn encode_header(&self, sequence: u64, extra_payload_length: usize) -> [u8; RECORD_HEADER_SIZE] {
+    pub(crate) fn encode_header(
+        &self,
+        sequence: u64,
+        extra_payload_length: usize,
+    ) -> [u8; RECORD_HEADER_SIZE] {
         let payload_length = self.bytes.len() - self.metadata_length + extra_payload_length;
         let mut header = [0; RECORD_HEADER_SIZE];
         header[4..8].copy_from_slice(&(self.metadata_length as u32).to_le_bytes());

@@ -138,6 +138,8 @@ struct DiskState {
     scheduled_faults: Vec<Fault>,
     injected_faults: Vec<InjectedFault>,
     operation_counts: BTreeMap<IoKind, u64>,
+    read_bytes: u64,
+    written_bytes: u64,
 }
 
 fn split_path(path: &Path) -> io::Result<(&Path, &str)> {
@@ -278,6 +280,8 @@ impl SimulatedDisk {
             scheduled_faults: Vec::new(),
             injected_faults: Vec::new(),
             operation_counts: BTreeMap::new(),
+            read_bytes: 0,
+            written_bytes: 0,
         };
         Self { state: Arc::new(Mutex::new(state)) }
     }
@@ -345,6 +349,15 @@ impl SimulatedDisk {
             .filter(|(kind, _)| fault.matches_operation(**kind, Path::new("")))
             .map(|(_, count)| count)
             .sum()
+    }
+
+    /// Of all successful reads.
+    pub fn get_read_bytes(&self) -> u64 {
+        self.state.lock().read_bytes
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.state.lock().written_bytes
     }
 
     pub fn set_writeback(&self, writeback: Writeback) {

@@ -41,3 +41,12 @@ fn every_operation_case_passes_its_audit() {
     assert_eq!(cases.len(), 15);
     assert!(cases.iter().all(|case| case["audited_row_count"].as_u64() >= Some(100)));
 }
+
+#[test]
+fn a_generated_store_with_sparse_segments_serves_its_rows_after_restarts() {
+    let cases = run_scenario(
+        "large-store --rows 2000 --sparse-size 400MB --deletes --segment-outcomes 10 --rate 500 --warm-up 50ms --duration 200ms",
+    );
+    assert!(cases[0]["segment_count"].as_u64() > Some(20), "{}", cases[0]);
+    assert!(cases[1]["per_second"].as_f64() > Some(0.0), "{}", cases[1]);
+}

@@ -1,7 +1,9 @@
-//! Reads the directory of a stopped node, a follower or a backup, and never changes it.
+//! Reads the directory of a stopped node, a follower or a backup, and never changes it. Only `generator` adds to one.
 
 mod dump;
 mod file_check;
+#[cfg(feature = "generator")]
+pub mod generator;
 mod index_comparison;
 mod overlay;
 mod record_runs;

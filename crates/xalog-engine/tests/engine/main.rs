@@ -18,6 +18,7 @@ mod first_vote;
 mod foreign_checkpoint;
 mod format;
 mod full_volume;
+mod generated_stores;
 mod large_branch_scans;
 mod live_bytes;
 mod lock_waits;

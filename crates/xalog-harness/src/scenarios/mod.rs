@@ -3,6 +3,7 @@
 mod direct_load;
 pub mod figures;
 mod fixture;
+pub mod large_store;
 pub mod memory;
 pub mod operations;
 pub mod outcomes;

@@ -196,6 +196,7 @@ impl File for OpenFile {
             return Err(Errno::IO.into());
         }
         inode.read(buffer, offset);
+        state.read_bytes += buffer.len() as u64;
         Ok(())
     }
 
@@ -208,6 +209,7 @@ impl File for OpenFile {
         let inode = state.get_inode(self.inode_number);
         let written_length = inode.reserve_blocks(offset, length, free_block_count);
         inode.write(&bytes[..written_length], offset);
+        state.written_bytes += written_length as u64;
         result?;
         if written_length < length { Err(Errno::NOSPC.into()) } else { Ok(()) }
     }

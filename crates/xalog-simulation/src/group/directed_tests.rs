@@ -8,6 +8,7 @@ mod fixture;
 mod follower_quorums;
 mod full_volumes;
 mod held_replies;
+mod large_stores;
 mod old_disks;
 mod outdated_names;
 mod votes;

@@ -63,7 +63,7 @@ impl Launcher {
 }
 
 impl Fixture {
-    async fn start(seed: u64, world: &World, voter_count: usize) -> Self {
+    pub async fn start(seed: u64, world: &World, voter_count: usize) -> Self {
         let (network, (leadership_sender, mut later_leaderships)) = (Network::new(seed), mpsc::unbounded());
         let (options, delays) = (world.options.clone(), world.delays);
         let mut launcher =

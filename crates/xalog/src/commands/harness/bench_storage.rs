@@ -8,6 +8,7 @@ use xalog_harness::{
     scenarios::{
         ScenarioContext,
         figures::Figures,
+        large_store::{LoadOptions, StoreOptions, measure_large_store},
         memory::{MemoryOptions, measure_memory},
         operations::{OperationCase, OperationOptions, measure_operation},
         outcomes::{XidStyle, measure_outcomes},
@@ -74,6 +75,30 @@ enum Scenario {
         /// Of the warm-up, and of the measurement
         #[arg(long, default_value = "15s", value_parser = parse_positive_duration)]
         duration: Duration,
+    },
+    /// Device I/O for each branch and restart time, in a generated store of up to terabytes
+    LargeStore {
+        #[command(flatten)]
+        store: StoreArguments,
+        /// Branches a second
+        #[arg(long, default_value = "2250", value_parser = parse_rate)]
+        rate: f64,
+        #[arg(long, default_value = "30s", value_parser = parse_positive_duration)]
+        warm_up: Duration,
+        #[arg(long, default_value = "60s", value_parser = parse_positive_duration)]
+        duration: Duration,
+        /// Run a group of three
+        #[arg(long)]
+        group: bool,
+        /// Release no outcome, as a JTA manager does
+        #[arg(long)]
+        retain_outcomes: bool,
+    },
+    /// Only generate the store of large-store, and keep it
+    Generate {
+        data_directory: PathBuf,
+        #[command(flatten)]
+        store: StoreArguments,
     },
     /// Log space and write amplification in the steady state
     Space {
@@ -159,6 +184,36 @@ enum Scenario {
 }
 
 #[derive(Args)]
+struct StoreArguments {
+    /// Live rows with scattered keys of 24 bytes; dead values add 39%
+    #[arg(long, value_name = "COUNT", default_value_t = 500_000, value_parser = create_count_parser(1 << 34))]
+    rows: usize,
+    #[arg(long, value_name = "BYTES", default_value_t = 400, value_parser = create_count_parser(8 << 10))]
+    value_size: usize,
+    /// Further live data in sparse segments, which take 1.4 GB for each TB
+    #[arg(long, value_name = "SIZE", default_value = "0", value_parser = parse_size)]
+    sparse_size: u64,
+    /// The dead values are deleted rows with tombstones, instead of overwritten ones
+    #[arg(long)]
+    deletes: bool,
+    /// Retained outcomes in each segment
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    segment_outcomes: u16,
+}
+
+impl StoreArguments {
+    fn build_options(&self) -> StoreOptions {
+        StoreOptions {
+            row_count: self.rows as u64,
+            value_length: self.value_size as u32,
+            sparse_bytes: self.sparse_size,
+            has_deletes: self.deletes,
+            outcomes_per_segment: self.segment_outcomes.into(),
+        }
+    }
+}
+
+#[derive(Args)]
 struct CrashArguments {
     /// Branches a second
     #[arg(long, default_value = "22500", value_parser = parse_rate)]
@@ -232,6 +287,14 @@ async fn run_scenario(context: ScenarioContext, scenario: Scenario) -> Result<()
                 &MemoryOptions { row_counts, prepared_count: prepared, concurrency, duration },
             )
             .await?;
+        }
+        Scenario::LargeStore { store, rate, warm_up, duration, group, retain_outcomes } => {
+            let options =
+                LoadOptions { rate, warm_up, duration, is_group: group, retains_outcomes: retain_outcomes };
+            measure_large_store(&context, &store.build_options(), &options).await?;
+        }
+        Scenario::Generate { data_directory, store } => {
+            context.report_figures(store.build_options().generate_store(&data_directory).await?)?;
         }
         Scenario::Space { live_size, written_size, key_zipf_thetas } => {
             for theta in key_zipf_thetas {

@@ -1,0 +1,89 @@
+//! The generator's stores are valid, and stay so through the cleaner and a rebuild.
+
+use std::{path::Path, sync::Arc};
+
+use xalog_engine::{
+    EngineOptions,
+    offline::{
+        OfflineStore,
+        generator::{StoreShape, generate_store},
+    },
+};
+use xalog_platform::{
+    simulated_disk::{IoKind, SimulatedDisk},
+    simulated_scheduler::SimulatedScheduler,
+};
+use xalog_proto::BranchState;
+
+use crate::support::*;
+
+pub async fn generate_disk(options: &EngineOptions, shape: &StoreShape) -> Arc<SimulatedDisk> {
+    let disk = Arc::new(SimulatedDisk::new(1));
+    let environment = SimulatedScheduler::new(1).create_environment(&disk);
+    generate_store(&environment, Path::new(DATA_DIRECTORY), options, shape).await.unwrap();
+    disk.lose_power();
+    disk
+}
+
+pub async fn read_row(node: &TestNode, shape: &StoreShape, row_number: u64) -> Option<Vec<u8>> {
+    let get = xalog_proto::Get { key: shape.build_key(row_number), ..Default::default() };
+    let operation = xalog_proto::Operation { kind: Some(xalog_proto::operation::Kind::Get(get)) };
+    node.read(operation).await.unwrap().value
+}
+
+async fn check_contents(node: &TestNode, shape: &StoreShape) {
+    for row_number in 0..shape.segment_count * shape.values_per_segment {
+        let expected = (row_number < shape.get_row_count()).then(|| vec![0; shape.value_length as usize]);
+        assert_eq!(read_row(node, shape, row_number).await, expected, "row {row_number} of {shape:?}");
+    }
+    for outcome_number in 0..shape.segment_count * shape.outcomes_per_segment {
+        assert_eq!(
+            node.get_state(Some(StoreShape::build_xid(outcome_number))).await,
+            Ok(BranchState::Committed)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_shape_passes_verification_and_keeps_its_contents_through_cleaning_and_rebuilds() {
+    for (row_count, value_length, has_deletes) in
+        [(100, 40_000, false), (100, 40_000, true), (3000, 100, false), (3000, 100, true)]
+    {
+        let (options, shape) =
+            (get_small_options(), StoreShape::from_rows(row_count, 24, value_length, 32 << 10));
+        let shape = StoreShape { has_deletes, outcomes_per_segment: 5, ..shape };
+        let disk = generate_disk(&options, &shape).await;
+        let environment = SimulatedScheduler::new(2).create_environment(&disk.fork(2));
+        let store = OfflineStore::open(&environment, Path::new(DATA_DIRECTORY)).unwrap();
+        let verification = store.verify(1, &|_| (), &|fault| panic!("{fault:?} in {shape:?}")).unwrap();
+        assert_eq!(verification.live_value_count, Some(shape.get_row_count() + 1));
+
+        check_contents(&TestNode::open(disk.fork(3).into(), options.clone()).rebuild().await, &shape).await;
+        let node = TestNode::open(disk, options);
+        assert!(!node.engine.get_status().recovery.was_rebuilt);
+        check_contents(&node, &shape).await;
+        node.engine.clean_log().await.unwrap();
+        assert!(node.engine.get_status().cleaned_segment_count >= shape.segment_count / 2);
+        check_contents(&node, &shape).await;
+        check_contents(&node.rebuild().await, &shape).await;
+    }
+}
+
+/// The simulation's `large_stores` has the cases of a group.
+#[tokio::test(start_paused = true)]
+async fn a_start_reads_no_more_files_in_a_larger_store() {
+    let options = EngineOptions { is_cleaner_enabled: false, ..EngineOptions::default() };
+    let mut counts = Vec::new();
+    for row_count in [500, 5000] {
+        let shape = StoreShape::from_rows(row_count, 24, 400, 8 << 10);
+        let disk =
+            generate_disk(&options, &StoreShape { has_deletes: true, outcomes_per_segment: 8, ..shape })
+                .await;
+        let count_reads =
+            || disk.get_operation_count(Some(IoKind::Open)) + disk.get_operation_count(Some(IoKind::Read));
+        let earlier_count = count_reads();
+        TestNode::open(disk.clone(), options.clone()).recover(0, Vec::new()).await;
+        counts.push(count_reads() - earlier_count);
+    }
+    assert!(counts[1] <= counts[0], "{counts:?}");
+}

@@ -23,6 +23,6 @@ until (($($xalog members --endpoint "$endpoint" 2>/dev/null | grep -c counting) 
 done
 
 run_load() {
-  $xalog bench --workload workloads/single-node.toml --endpoints "$endpoint" --duration "$1s" "${@:2}" 2>/dev/null |
+  "$xalog-harness" bench --workload workloads/single-node.toml --endpoints "$endpoint" --duration "$1s" "${@:2}" 2>/dev/null |
     grep -E '^(Throughput|Latency|Audit)'
 }

@@ -19,7 +19,7 @@ The first three were rejected by arithmetic and not built. Payloads are a functi
 they need no memory under any option. The hash is the sum of weight times a hash of the row's ID, so
 the ledgers of threads, processes and earlier runs simply add. Its weakness is diagnosis: it cannot
 list the wrong rows. Two more sums, of the weights and of weight times ID, identify the row when only
-one is wrong. `crates/xalog/tests/bench.rs` damages rows in nine ways and expects each to be found.
+one is wrong. `crates/xalog-harness/tests/local_clusters/bench.rs` damages rows in nine ways and expects each to be found.
 
 ## Wrong guesses
 

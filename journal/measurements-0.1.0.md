@@ -299,7 +299,7 @@ Two goals are measured here, and **neither is fully met**:
 - Any workload should hold p99 of 25 ms at 750 bookings/s per node. On a quiet host, eleven of twelve do in all three runs; on a busy host, three do. [Long scans](#long-scans) do only on
   a quiet host, and only until updates have scattered the rows.
 
-[coordinator.md](../docs/coordinator.md#contention-and-overload) describes how transactions are scheduled, and [testing.md](../docs/testing.md#xalog-bench) the files and the report.
+[coordinator.md](../docs/coordinator.md#contention-and-overload) describes how transactions are scheduled, and [testing.md](../docs/testing.md#xalog-harness-bench) the files and the report.
 Unless noted, all nodes and the generator share an otherwise idle 32-core AMD EPYC VM with one ext4 virtual disk, where an append and sync takes 0.18
 to 0.38 ms on a quiet host, and up to 0.9 ms on a busy one. Each row covers three runs of 2 to 5 s; a lone figure is typical of the three. Every audit passed, and no booking failed.
 
@@ -836,7 +836,7 @@ By extrapolation, 2 TB takes 0.3 to 0.5 s. A restarted node is then bound by its
 sudo xalog storm --workload workloads/fleet.toml --duration 3s
 ```
 
-On A, at 10,000 bookings/s, [20 of 40 nodes lose power](../docs/testing.md#xalog-storm) with 100,000 branches in doubt. The last one serves after 146 to 157 ms, and all branches are resolved 106 to 169 ms later. The other nodes keep their rate. They share the disk, and their p99 rises from 15 to 17 ms to between 59 and 79 in the worst second.
+On A, at 10,000 bookings/s, [20 of 40 nodes lose power](../docs/testing.md#xalog-harness-storm) with 100,000 branches in doubt. The last one serves after 146 to 157 ms, and all branches are resolved 106 to 169 ms later. The other nodes keep their rate. They share the disk, and their p99 rises from 15 to 17 ms to between 59 and 79 in the worst second.
 
 On C, in one run at 200,000 bookings/s, a node was down for 5 s. Throughput fell by the 7.5% of bookings that need it, and their backlog was gone 9 s after its restart. Three of 3.6 million bookings failed.
 

@@ -1,4 +1,4 @@
-//! Measures one coordinator on a multi-threaded runtime. `xalog bench` gives each thread its own.
+//! Measures one coordinator on a multi-threaded runtime. `xalog-harness bench` gives each thread its own.
 //!
 //! `throughput DIRECTORY ENDPOINTS NODES_PER_TRANSACTION STREAMS_PER_NODE CONCURRENCY SECONDS`
 //!

@@ -7,7 +7,7 @@ use clap::{Parser, ValueEnum};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tokio::time::{Instant, interval, sleep};
 use xalog_client::operation::{delete, put};
-use xalog_harness::bench::node::NodeSession;
+use xalog_launcher::session::NodeSession;
 use xalog_proto::Operation;
 
 const LOADED_ROW_COUNT: u64 = 6_000_000;

@@ -14,8 +14,7 @@ use rustix::{
     fs::{Advice, fadvise},
     ioctl::{Opcode, Setter, ioctl, opcode},
 };
-
-use crate::process::run_command;
+use xalog_launcher::process::run_command;
 
 /// ext4 and XFS share this request and its flags.
 const FS_IOC_SHUTDOWN: Opcode = opcode::read::<u32>(b'X', 125);

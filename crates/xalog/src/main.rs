@@ -1,16 +1,13 @@
 //! The `xalog` command line.
 
 mod allocator;
-mod arguments;
 mod commands;
-mod exit_status;
 mod file_system_check;
 mod fleet;
 mod linked_directories;
 mod log_writer;
 mod narayana;
 mod output;
-mod path_arguments;
 mod private_files;
 mod removed_arguments;
 mod restore_time;
@@ -19,6 +16,7 @@ mod transaction_xid;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use xalog_cli::{arguments, exit_status, path_arguments};
 
 /// A storage node whose database is an append-only log and which is an XA participant.
 #[derive(Parser)]
@@ -29,7 +27,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    private_files::restrict_umask();
+    xalog_cli::restrict_umask();
     xalog_index::set_hash_seed(rand::random());
     let matches = path_arguments::refuse_urls(CommandLine::command())
         .try_get_matches()

@@ -7,14 +7,9 @@ use std::{
     path::Path,
 };
 
-use rustix::{fs::Mode, process::umask};
+use rustix::fs::Mode;
 use xalog_engine::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME};
 use xalog_platform::file_system::{FileSystem, OsFileSystem};
-
-/// Covers every file that a command or a library creates, except below a default ACL. It must precede the first thread.
-pub fn restrict_umask() {
-    umask(umask(Mode::RWXO) | Mode::RWXO);
-}
 
 /// Below a default ACL, Linux ignores the umask, and only the requested mode limits the access to a new file.
 pub fn build_private_file_options() -> fs::OpenOptions {

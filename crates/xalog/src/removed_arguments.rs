@@ -1,4 +1,4 @@
-//! What to do instead of the commands, flags and variables of mirror mode.
+//! What to do instead of the commands, flags and variables of earlier releases.
 
 use std::env;
 
@@ -8,6 +8,8 @@ use crate::exit_status::ExitStatus;
 
 const CONVERSION_ADVICE: &str = "to convert a node and its mirrors, restart each with `xalog serve --peer` and \
                                  the addresses of the others; see \"Converting mirrors\" in docs/upgrade.md";
+
+const HARNESS_SUBCOMMANDS: [&str; 5] = ["bench", "bench-backup", "bench-storage", "chaos", "storm"];
 
 fn find_replacement(argument: &str) -> Option<&'static str> {
     Some(match argument {
@@ -24,6 +26,15 @@ fn find_replacement(argument: &str) -> Option<&'static str> {
 
 /// Returns any other error unchanged.
 pub fn explain_removed_argument(error: clap::Error) -> clap::Error {
+    if let Some(ContextValue::String(name)) = error.get(ContextKind::InvalidSubcommand)
+        && HARNESS_SUBCOMMANDS.contains(&name.as_str())
+    {
+        let message = format!(
+            "'{name}' has moved; run `xalog-harness {name}` with the same flags\n\n  \
+             tip: `cargo install --locked --path crates/xalog-harness` installs it\n"
+        );
+        return clap::Error::raw(error.kind(), message);
+    }
     if let Some(ContextValue::String(argument)) =
         error.get(ContextKind::InvalidSubcommand).or(error.get(ContextKind::InvalidArg))
         && let Some(replacement) = find_replacement(argument)

@@ -13,8 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use xalog_client::operation;
+use xalog_launcher::session::NodeSession;
 
-use super::{ledger::NodeLedger, node::NodeSession};
+use super::ledger::NodeLedger;
 use crate::workload::{RowCodec, RowKind, SEQUENCE_BITS, Workload, find_hottest_counter};
 
 /// Holds the description of a completely loaded data set, or an empty value during a load.

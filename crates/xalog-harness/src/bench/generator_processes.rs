@@ -1,4 +1,4 @@
-//! The child processes of `xalog bench --processes`. Each joins the parent's [`Group`](super::group::Group).
+//! The child processes of `xalog-harness bench --processes`. Each joins the parent's [`Group`](super::group::Group).
 
 use std::{
     fs::{self, File},
@@ -10,8 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
-
-use crate::process::spawn_dependent_child;
+use xalog_launcher::process::spawn_dependent_child;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 

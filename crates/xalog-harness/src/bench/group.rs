@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xalog_client::operation;
-
-use super::node::NodeSession;
+use xalog_launcher::session::NodeSession;
 
 /// Covers the slowest member's loading or audit.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(900);

@@ -1,4 +1,4 @@
-//! `xalog bench`: load the rows, run bookings, then audit every row.
+//! `xalog-harness bench`: load the rows, run bookings, then audit every row.
 
 pub mod booking_runner;
 pub mod commit_gaps;
@@ -9,7 +9,6 @@ mod hold_time;
 pub mod ledger;
 pub mod load;
 mod load_thread;
-pub mod node;
 pub mod pacing;
 pub mod progress;
 pub mod report;

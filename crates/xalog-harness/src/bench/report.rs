@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use xalog_launcher::process::ProcessUsage;
 
 use super::{
     booking_runner::Mode,
@@ -12,11 +13,10 @@ use super::{
 };
 use crate::{
     machine::{DeviceUsage, Machine},
-    process::ProcessUsage,
     workload::Workload,
 };
 
-/// The output of `xalog bench --json`.
+/// The output of `xalog-harness bench --json`.
 #[derive(Debug, Serialize)]
 pub struct BenchReport {
     /// Counts the bookings whose last commit acknowledgement arrived in the measured time.

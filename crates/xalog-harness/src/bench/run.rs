@@ -9,13 +9,13 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use xalog_launcher::{process::ProcessUsage, session::NodeSession};
 
 use super::{
     dataset::Dataset,
     group::{Group, GroupOptions},
     ledger::NodeLedger,
     load::{LoadGenerator, LoadOptions},
-    node::NodeSession,
     progress::{create_load_describer, run_with_progress},
     report::{AuditReport, BenchReport, Measurements, divide_rounded},
     stalled::{StalledBranches, roll_back_stalled_branches},
@@ -23,7 +23,6 @@ use super::{
 };
 use crate::{
     machine::{DeviceUsage, Machine},
-    process::ProcessUsage,
     workload::Workload,
 };
 

@@ -1,19 +1,17 @@
 //! Branches that stay in doubt for a whole run, on keys outside the workload and on its hottest counter.
 
-use std::{collections::HashSet, ops::Range};
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_client::{Branch, Client, operation};
-use xalog_proto::{BranchState, RecoverResponse, Xid};
-
-use super::{
-    dataset::Dataset,
-    ledger::NodeLedger,
-    node::{
-        BENCH_FORMAT_ID, NodeSession, XidSequence, get_blocking_xid, retry_request, retry_until_admitted,
-    },
+use xalog_launcher::session::{
+    BENCH_FORMAT_ID, NodeSession, XidSequence, collect_xids, get_blocking_xid, list_in_doubt_xids,
+    retry_request, retry_until_admitted,
 };
+use xalog_proto::{BranchState, RecoverResponse};
+
+use super::{dataset::Dataset, ledger::NodeLedger};
 use crate::workload::{RowCodec, RowKind};
 
 /// As many as an ordinary branch writes.
@@ -35,14 +33,6 @@ pub async fn roll_back_stalled_branches(client: &Client) -> Result<()> {
         retry_request(client, || branch.rollback()).await.map(drop)
     })
     .await
-}
-
-pub async fn list_in_doubt_xids(client: &Client) -> Result<HashSet<Xid>> {
-    retry_request(client, || client.recover_all()).await.map(collect_xids)
-}
-
-fn collect_xids(listing: RecoverResponse) -> HashSet<Xid> {
-    listing.branches.into_iter().filter_map(|branch| branch.xid).collect()
 }
 
 pub async fn run_concurrently<T, F: Future<Output = Result<()>>>(

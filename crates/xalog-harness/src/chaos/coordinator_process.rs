@@ -15,15 +15,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use rustix::process::{Pid, Signal, kill_process};
+use xalog_launcher::process::spawn_dependent_child;
 
 use super::{
     coordinator_load::{CLIENTS_PER_COORDINATOR, CoordinatorLoad},
     wait_for_exit,
 };
-use crate::{
-    history::{Event, Recorder},
-    process::spawn_dependent_child,
-};
+use crate::history::{Event, Recorder};
 
 /// The hidden subcommand of the `xalog` binary that takes a [`CoordinatorLoad`] as JSON.
 const SUBCOMMAND: &str = "chaos-coordinator";

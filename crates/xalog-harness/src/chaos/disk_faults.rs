@@ -4,9 +4,9 @@ use std::{fs, path::Path, process::Command};
 
 use anyhow::{Context, Result};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+use xalog_launcher::process::run_command;
 
 use super::system::ChaosNode;
-use crate::process::run_command;
 
 /// Replaces `destination` with a synced copy of `source`, which may be on another volume.
 pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

@@ -3,19 +3,17 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use xalog_launcher::cluster::{
+    ClusterOptions, LocalNode,
+    group::{GroupSize, wait_for_redundancy},
+};
 
 use super::{
     ChaosOptions, FaultKind,
     peer_network::{Flow, PeerNetwork},
     system::{ChaosNode, Crash, create_storage},
 };
-use crate::{
-    cluster::{
-        ClusterOptions, LocalNode,
-        group::{GroupSize, wait_for_redundancy},
-    },
-    history::Recorder,
-};
+use crate::history::Recorder;
 
 pub struct ChaosGroup {
     pub size: GroupSize,

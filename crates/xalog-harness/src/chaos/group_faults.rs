@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, rngs::SmallRng};
+use xalog_launcher::cluster::group::read_member_statuses;
 
 use super::{
     FaultKind, RESOLUTION_TIMEOUT,
@@ -18,7 +19,6 @@ use super::{
     peer_network::Flow,
     system::Crash,
 };
-use crate::cluster::group::read_member_statuses;
 
 /// About an election timeout, so that some interruptions end just as an election starts.
 const MAX_FLAP_DURATION: Duration = Duration::from_millis(600);

@@ -26,16 +26,16 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
+use faults::Target;
 use serde::Serialize;
+use xalog_launcher::cluster::group::GroupSize;
+
+use crate::{history::checker::Report, power_loss::PowerLossVolume};
 
 pub use coordinator_load::{CoordinatorLoad, run_coordinator_load};
 pub use faults::FaultKind;
-use faults::Target;
 pub use maintenance::MaintenanceActivity;
 pub use run::run_chaos;
-
-use crate::cluster::group::GroupSize;
-use crate::{history::checker::Report, power_loss::PowerLossVolume};
 
 pub const HISTORY_FILE_NAME: &str = "history";
 
@@ -60,6 +60,8 @@ fn wait_for_exit(mut poll_exit: impl FnMut() -> Result<Option<ExitStatus>>) -> R
 
 pub enum Nodes {
     Local {
+        /// The `xalog` binary.
+        executable: PathBuf,
         count: usize,
         /// Set if each node is a group.
         group_size: Option<GroupSize>,
@@ -70,8 +72,8 @@ pub enum Nodes {
 }
 
 pub struct ChaosOptions {
-    /// The `xalog` binary.
-    pub executable: PathBuf,
+    /// The `xalog-harness` binary, whose `chaos-coordinator` the coordinator processes run.
+    pub coordinator_executable: PathBuf,
     /// Empty or absent. Receives the history, the data directories and the processes' logs.
     pub directory: PathBuf,
     pub nodes: Nodes,

@@ -10,16 +10,18 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use xalog_launcher::{
+    cluster::{ClusterOptions, LocalCluster, LocalNode},
+    process::run_command,
+};
 
 use super::{
     ChaosOptions, FaultKind, Nodes, coordinator_load::CoordinatorLoad,
     coordinator_process::CoordinatorProcess, group::ChaosGroup, proxy::Proxy, wait_for_exit,
 };
 use crate::{
-    cluster::{ClusterOptions, LocalCluster, LocalNode},
     history::{EventKind, Recorder},
     power_loss::PowerLossVolume,
-    process::run_command,
 };
 
 /// The images are sparse.
@@ -64,10 +66,10 @@ impl System {
         let (mut nodes, mut groups) = (Vec::new(), Vec::new());
         let node_endpoints: Vec<String> = match options.nodes {
             Nodes::Remote { ref endpoints } => endpoints.clone(),
-            Nodes::Local { count, group_size, ref serve_arguments } => {
+            Nodes::Local { ref executable, count, group_size, ref serve_arguments } => {
                 let cluster = ClusterOptions {
                     serve_arguments: serve_arguments.clone(),
-                    ..ClusterOptions::new(&options.executable, &options.directory, count)
+                    ..ClusterOptions::new(executable, &options.directory, count)
                 };
                 if let Some(group_size) = group_size {
                     let cluster = ClusterOptions { group_size, ..cluster };
@@ -92,7 +94,7 @@ impl System {
             let name = format!("coordinator-{index}");
             let (directory, volume) = create_storage(options, &name, &[FaultKind::CoordinatorPowerLoss])?;
             let process = CoordinatorProcess {
-                executable: options.executable.clone(),
+                executable: options.coordinator_executable.clone(),
                 log_path: options.directory.join(name + ".log"),
                 load: CoordinatorLoad {
                     directory,

@@ -1,4 +1,4 @@
-//! `xalog bench-backup`: backs a fleet up under load, restores it, and audits the result.
+//! `xalog-harness bench-backup`: backs a fleet up under load, restores it, and audits the result.
 
 mod audit;
 mod load;
@@ -14,12 +14,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-
-use self::{audit::audit_fleet, load::Load};
-use crate::{
+use xalog_launcher::{
     cluster::{ClusterOptions, LocalCluster},
     process::run_command,
 };
+
+use self::{audit::audit_fleet, load::Load};
 
 const RATE_PER_THREAD: f64 = 5000.0;
 

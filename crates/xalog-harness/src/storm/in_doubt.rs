@@ -13,16 +13,11 @@ use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde::Serialize;
 use xalog_client::{Client, ClientOptions, operation};
 use xalog_coordinator::{Branch, Coordinator, DecidedTransaction};
+use xalog_launcher::session::{NodeSession, list_in_doubt_xids, retry_until_admitted};
 use xalog_proto::{BranchState, CommitRequest, ErrorCode, GetBranchRequest, Request, RollbackRequest, Xid};
 
 use super::RECOVERY_TIMEOUT;
-use crate::{
-    bench::{
-        node::{NodeSession, retry_until_admitted},
-        stalled::list_in_doubt_xids,
-    },
-    workload::{Bounds, Workload},
-};
+use crate::workload::{Bounds, Workload};
 
 const KEY_PREFIX: &str = "storm/";
 const KEY_RANGE_END: &str = "storm0";

@@ -13,26 +13,26 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use cpu_split::CpuSplit;
 use futures::future::try_join_all;
+use in_doubt::{InDoubtSet, ResendCounts};
+use rack::Rack;
 use tokio::task::block_in_place;
 use xalog_coordinator::{Coordinator, CoordinatorOptions};
+use xalog_launcher::{cluster::ClusterOptions, session::NodeSession};
 use xalog_proto::Xid;
 
 use crate::{
     bench::{
         dataset::Dataset,
         load::{LoadGenerator, LoadOptions, Pace},
-        node::NodeSession,
         statistics::LoadStatistics,
     },
-    cluster::ClusterOptions,
     machine::Machine,
     workload::Workload,
 };
-use cpu_split::CpuSplit;
-use in_doubt::{InDoubtSet, ResendCounts};
+
 pub use rack::Crash;
-use rack::Rack;
 pub use report::StormReport;
 
 const WARM_UP: Duration = Duration::from_secs(2);

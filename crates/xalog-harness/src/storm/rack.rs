@@ -5,11 +5,9 @@ use std::thread;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use serde::Serialize;
+use xalog_launcher::cluster::{ClusterOptions, LocalCluster, LocalNode};
 
-use crate::{
-    cluster::{ClusterOptions, LocalCluster, LocalNode},
-    power_loss::PowerLossVolume,
-};
+use crate::power_loss::PowerLossVolume;
 
 /// The images are sparse.
 const VOLUME_SIZE: u64 = 16 << 30;

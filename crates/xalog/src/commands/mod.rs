@@ -5,14 +5,14 @@ mod archive;
 mod backup;
 mod branches;
 mod changes;
+mod cluster;
 mod completions;
 mod daemon;
 mod decisions;
+mod demo;
 mod dump;
 mod fleet_backup;
 mod group;
-#[cfg(feature = "harness")]
-mod harness;
 mod init;
 mod maintenance;
 mod members;
@@ -28,6 +28,7 @@ mod transfer;
 mod verify;
 
 use clap::Subcommand;
+use xalog_cli::block_on;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -78,9 +79,8 @@ pub enum Command {
     Salvage(salvage::Arguments),
     Import(transfer::import::Arguments),
     Export(transfer::export::Arguments),
-    #[cfg(feature = "harness")]
-    #[command(flatten)]
-    Harness(harness::Command),
+    Cluster(cluster::Arguments),
+    Demo(demo::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -123,15 +123,9 @@ impl Command {
             Self::Salvage(arguments) => block_on(async { salvage::run(arguments) }),
             Self::Import(arguments) => transfer::import::run(arguments),
             Self::Export(arguments) => transfer::export::run(arguments),
-            #[cfg(feature = "harness")]
-            Self::Harness(command) => command.run(),
+            Self::Cluster(arguments) => cluster::run(arguments),
+            Self::Demo(arguments) => demo::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }
-}
-
-/// Runs an asynchronous subcommand on the main thread. One that needs more cores builds its own
-/// runtime, for example with `#[tokio::main]` on its `run`.
-fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

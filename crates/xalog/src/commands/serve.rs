@@ -63,8 +63,7 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_SEGMENT_SIZE", value_name = "SIZE", value_parser = parse_segment_size)]
     #[arg(default_value = ByteSize(EngineOptions::default().segment_size).to_string())]
     segment_size: u64,
-    /// Size of index tables. `xalog bench-storage many-files` sets it to imitate a large store
-    #[cfg(feature = "harness")]
+    /// Size of index tables. `xalog-harness bench-storage many-files` sets it to imitate a large store
     #[arg(long, hide = true, value_parser = parse_size, default_value_t = EngineOptions::default().index_table_size)]
     index_table_size: u64,
     /// Memory for the index, and up to a fifth of it for small values; the operating system caches the rest.
@@ -170,7 +169,6 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         sync_interval: arguments.sync_interval,
         segment_size: arguments.segment_size,
         cache_size: arguments.cache_size.try_into()?,
-        #[cfg(feature = "harness")]
         index_table_size: arguments.index_table_size,
         outcome_retention: arguments.outcome_retention,
         history_retention: xalog_log::HistoryRetention {

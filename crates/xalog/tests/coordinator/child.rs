@@ -11,7 +11,7 @@ use std::{
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use xalog_client::operation;
 use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions};
-use xalog_harness::process::spawn_dependent_child;
+use xalog_launcher::process::spawn_dependent_child;
 
 const EVENT_PREFIX: &str = "event: ";
 const UNKNOWN_PREFIX: &str = "coordinator unknown outcome: ";

@@ -17,7 +17,7 @@ use child::{CoordinatorProcess, Step};
 use serde_json::Value;
 use tempfile::TempDir;
 use xalog_client::{Branch, Client, ClientOptions, operation};
-use xalog_harness::cluster::{ClusterOptions, LocalCluster};
+use xalog_launcher::cluster::{ClusterOptions, LocalCluster};
 use xalog_proto::{ReadRequest, Xid};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xalog");

@@ -20,7 +20,7 @@ use xalog_coordinator::{
     FORMAT_ID, StoreKey,
     one_sync::{Voter, encode_participant_list},
 };
-use xalog_harness::process::spawn_dependent_child;
+use xalog_launcher::process::spawn_dependent_child;
 
 use crate::{EXECUTABLE, NOT_ATOMIC, Setup, child::Step, run_xalog};
 

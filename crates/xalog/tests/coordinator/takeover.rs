@@ -8,7 +8,7 @@ use std::{
 };
 
 use rustix::process::Signal;
-use xalog_harness::process::spawn_dependent_child;
+use xalog_launcher::process::spawn_dependent_child;
 
 use crate::{EXECUTABLE, Setup, child::CoordinatorProcess, run_xalog};
 

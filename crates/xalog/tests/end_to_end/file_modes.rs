@@ -12,7 +12,7 @@ use rustix::{
     fs::{Mode, XattrFlags},
     process::umask,
 };
-use xalog_harness::process::spawn_dependent_child;
+use xalog_launcher::process::spawn_dependent_child;
 
 use crate::support::*;
 

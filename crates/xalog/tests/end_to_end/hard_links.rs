@@ -7,7 +7,7 @@ use std::{
 
 use xalog_client::{Client, operation};
 use xalog_coordinator::{Branch, Coordinator};
-use xalog_harness::cluster::LocalNode;
+use xalog_launcher::cluster::LocalNode;
 
 use crate::support::{group::TestGroup, *};
 

@@ -17,7 +17,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use tempfile::TempDir;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use xalog_client::{Client, ClientError, ClientOptions, TlsOptions, operation};
-use xalog_harness::cluster::LocalNode;
+use xalog_launcher::cluster::LocalNode;
 use xalog_proto::{RecoverRequest, resource_manager_client::ResourceManagerClient};
 use xalog_replication::{
     ReplicationError,

@@ -55,5 +55,4 @@ fn a_new_store_refuses_a_directory_that_uses_one_of_its_file_names() {
         assert_directory_refused(&node, &arguments, name, 4);
     }
     assert_directory_refused(&node, &["init", "--data-directory"], "log/manifest", 1);
-    assert_directory_refused(&node, &["chaos", "--directory"], "notes.txt", 1);
 }

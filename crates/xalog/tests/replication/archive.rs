@@ -20,7 +20,7 @@ use fixture::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::Value;
 use xalog_client::{Client, operation::put};
-use xalog_harness::cluster::LocalNode;
+use xalog_launcher::cluster::LocalNode;
 use xalog_log::format::{FORMAT_VERSION, TEST_FORMAT_VARIABLE};
 
 use crate::support::{group::TestGroup, *};

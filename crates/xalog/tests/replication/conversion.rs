@@ -212,7 +212,7 @@ fn removed_commands_flags_and_variables_name_their_replacements() {
         ("help promote", "xalog transfer-leadership"),
         ("add-mirror ADDRESS", "xalog add-member"),
         ("drop-mirror ADDRESS", "xalog remove-member"),
-        ("chaos --mirrors 2", "use --failover"),
+        ("cluster --mirrors 2", "use --failover"),
     ] {
         run_command(arguments, "").assert_failure(2, expected_message);
     }

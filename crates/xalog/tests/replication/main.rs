@@ -1,4 +1,4 @@
-//! Followers and conversions on real processes. The simulation and `xalog chaos` cover the interleavings.
+//! Followers and conversions on real processes. The simulation and `xalog-harness chaos` cover the interleavings.
 
 mod archive;
 mod bookings;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use xalog_client::Client;
-use xalog_harness::cluster::LocalNode;
+use xalog_launcher::cluster::LocalNode;
 use xalog_proto::NodeState;
 
 use crate::support::{group::TestGroup, *};

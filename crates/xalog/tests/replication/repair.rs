@@ -9,7 +9,7 @@ use std::{
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_client::{Client, operation};
-use xalog_harness::cluster::LocalNode;
+use xalog_launcher::cluster::LocalNode;
 use xalog_log::{
     Identity, Manifest, SegmentId,
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},

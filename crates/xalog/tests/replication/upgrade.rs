@@ -4,7 +4,7 @@ use std::{fs, path::Path, process::Command};
 
 use futures::{StreamExt, stream};
 use xalog_client::operation;
-use xalog_harness::cluster::LocalNode;
+use xalog_launcher::cluster::LocalNode;
 use xalog_log::{
     Identity, SegmentId,
     batch::{BLOCK_SIZE, BatchHeader, SegmentTag},

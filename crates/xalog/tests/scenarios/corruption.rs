@@ -11,7 +11,7 @@ use std::{
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use xalog_client::{Client, ClientOptions, operation::*};
-use xalog_harness::process::run_command;
+use xalog_launcher::process::run_command;
 use xalog_proto::{BranchState, ErrorCode, GetBranchRequest};
 
 use crate::{fixture::*, support::*};

@@ -10,7 +10,7 @@ use rustix::fs::{Advice, fadvise};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use xalog_client::{Client, ClientOptions, operation::*};
-use xalog_harness::cluster::LocalNode;
+use xalog_launcher::cluster::LocalNode;
 use xalog_proto::{Completion, ErrorCode, ExecuteRequest, OverloadLimit};
 
 use crate::{

@@ -12,9 +12,9 @@ use futures::{StreamExt, future::try_join_all, stream};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use xalog_client::{AdminClient, Client, ClientError, ClientOptions, operation::*};
-use xalog_harness::{
+use xalog_harness::power_loss::{FileSystemType, PowerLossVolume};
+use xalog_launcher::{
     cluster::{ClusterOptions, LocalCluster},
-    power_loss::{FileSystemType, PowerLossVolume},
     process::{ProcessUsage, run_command},
 };
 use xalog_proto::{BranchState, ErrorCode, Operation, ReadRequest};

@@ -11,7 +11,8 @@ use tokio::{
     time::sleep,
 };
 use xalog_client::{AdminClient, Client, operation::*};
-use xalog_harness::{cluster::LocalNode, power_loss::PowerLossVolume};
+use xalog_harness::power_loss::PowerLossVolume;
+use xalog_launcher::cluster::LocalNode;
 use xalog_log::{Manifest, metadata_file};
 use xalog_platform::file_system::OsFileSystem;
 use xalog_proto::{ErrorCode, Operation};

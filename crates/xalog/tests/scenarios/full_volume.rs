@@ -18,10 +18,8 @@ use rustix::fs::FallocateFlags;
 use tempfile::TempDir;
 use xalog_client::{Client, operation::*};
 use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, TransactionError};
-use xalog_harness::{
-    power_loss::{FileSystemType, PowerLossVolume},
-    process::run_command,
-};
+use xalog_harness::power_loss::{FileSystemType, PowerLossVolume};
+use xalog_launcher::process::run_command;
 use xalog_log::batch::BLOCK_SIZE;
 use xalog_proto::ErrorCode;
 

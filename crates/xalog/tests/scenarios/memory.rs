@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream};
 use xalog_client::{Client, operation::*};
-use xalog_harness::{cluster::LocalNode, process::ProcessUsage};
+use xalog_launcher::{cluster::LocalNode, process::ProcessUsage};
 use xalog_proto::{Completion, ErrorCode, ExecuteRequest};
 
 use crate::{

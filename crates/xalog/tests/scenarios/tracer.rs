@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustix::process::{Pid, Signal, kill_process};
-use xalog_harness::{cluster::LocalNode, process::spawn_dependent_child};
+use xalog_launcher::{cluster::LocalNode, process::spawn_dependent_child};
 
 use crate::support::*;
 

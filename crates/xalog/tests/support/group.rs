@@ -9,7 +9,7 @@ use futures::future::select_all;
 use rand::Rng;
 use tempfile::TempDir;
 use xalog_client::{AdminClient, Client};
-use xalog_harness::cluster::{ClusterOptions, LocalNode};
+use xalog_launcher::cluster::{ClusterOptions, LocalNode};
 use xalog_proto::NodeState;
 
 use super::{

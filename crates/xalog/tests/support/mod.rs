@@ -22,7 +22,7 @@ use std::{
 use tempfile::TempDir;
 use tonic::transport::Channel;
 use xalog_client::{Branch, Client, ClientError, ClientOptions, operation};
-use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
+use xalog_launcher::cluster::{ClusterOptions, LocalCluster, LocalNode};
 use xalog_proto::*;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xalog");

@@ -7,7 +7,7 @@ use xalog_coordinator::{
     one_sync::{OrderedId, Voter, encode_participant_list},
     resolver::watch_nodes,
 };
-use xalog_harness::process::ProcessUsage;
+use xalog_launcher::process::ProcessUsage;
 use xalog_proto::{ORDERED_FORMAT_ID, ReleaseOutcomesRequest};
 
 use super::{ordered_ids::create_ordered_id, *};

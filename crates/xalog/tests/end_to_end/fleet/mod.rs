@@ -12,7 +12,7 @@ use std::{path::PathBuf, time::Duration};
 
 use tempfile::TempDir;
 use xalog_client::{Branch, Client, operation};
-use xalog_harness::cluster::{ClusterOptions, LocalCluster};
+use xalog_launcher::cluster::{ClusterOptions, LocalCluster};
 use xalog_proto::Xid;
 
 use crate::support::{delaying_proxy::start_delaying_proxy, *};

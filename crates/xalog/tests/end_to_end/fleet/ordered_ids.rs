@@ -7,7 +7,7 @@ use xalog_coordinator::{
     Coordinator, StoreKey,
     one_sync::{OrderedId, Voter, encode_participant_list},
 };
-use xalog_harness::process::spawn_dependent_child;
+use xalog_launcher::process::spawn_dependent_child;
 use xalog_proto::{ErrorCode, GetBranchRequest};
 
 use super::*;

@@ -252,7 +252,7 @@ async fn a_store_needs_no_waiver_if_a_check_has_accepted_it_or_it_was_created_af
 }
 
 /// As release 0.3.0 creates and restores a store.
-fn remove_times(node: &mut xalog_harness::cluster::LocalNode) {
+fn remove_times(node: &mut xalog_launcher::cluster::LocalNode) {
     node.kill().unwrap();
     let path = node.data_directory.join("log/manifest");
     let mut manifest: xalog_log::Manifest =

@@ -139,7 +139,7 @@ async fn a_watcher_connects_with_its_renewed_certificate() {
     let (directory, flags) = write_files(&authority.issue_with_expiry("watcher", 2000));
     let mut command = std::process::Command::new(EXECUTABLE);
     command.args(["resolve", "--watch", "--endpoints", &node.process.get_endpoint()]).args(flags);
-    let mut watcher = xalog_harness::process::spawn_dependent_child(command).unwrap();
+    let mut watcher = xalog_launcher::process::spawn_dependent_child(command).unwrap();
     wait_for_log_event(&node.process, "", "expired").await;
     let has_polled = async || {
         let is_poll_count =

@@ -6,7 +6,7 @@ use std::{
 };
 
 use xalog_client::Client;
-use xalog_harness::{cluster::LocalNode, process::spawn_dependent_child};
+use xalog_launcher::{cluster::LocalNode, process::spawn_dependent_child};
 
 use super::*;
 

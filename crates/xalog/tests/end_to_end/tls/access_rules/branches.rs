@@ -15,7 +15,7 @@ use xalog_coordinator::{
     Branch, Coordinator, CoordinatorOptions, StoreKey, TransactionError,
     one_sync::{OrderedId, Voter, encode_participant_list},
 };
-use xalog_harness::process::spawn_dependent_child;
+use xalog_launcher::process::spawn_dependent_child;
 use xalog_proto::{Request, *};
 
 use super::*;

@@ -7,7 +7,7 @@ use std::{
 
 use xalog_client::operation;
 use xalog_coordinator::FORMAT_ID;
-use xalog_harness::process::spawn_dependent_child;
+use xalog_launcher::process::spawn_dependent_child;
 use xalog_proto::{Request, *};
 
 use super::{branches::*, *};

@@ -1,6 +1,7 @@
 //! Set-up and audit requests to one node, outside any coordinator.
 
 use std::{
+    collections::HashSet,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -11,7 +12,8 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use xalog_client::{Branch, Client, ClientError, ClientOptions, TlsOptions, operation};
 use xalog_proto::{
-    ErrorCode, KeyValue, Operation, OperationResult, ReadRequest, ReleaseOutcomesRequest, Xid,
+    ErrorCode, KeyValue, Operation, OperationResult, ReadRequest, RecoverResponse, ReleaseOutcomesRequest,
+    Xid,
 };
 
 /// The format ID of every branch that a benchmark runs without a coordinator: "xb".
@@ -98,6 +100,14 @@ pub async fn retry_until_admitted<T, F: Future<Output = Result<T>>>(
         };
         tokio::time::sleep(Duration::from_micros(delay_us.into())).await;
     }
+}
+
+pub async fn list_in_doubt_xids(client: &Client) -> Result<HashSet<Xid>> {
+    retry_request(client, || client.recover_all()).await.map(collect_xids)
+}
+
+pub fn collect_xids(listing: RecoverResponse) -> HashSet<Xid> {
+    listing.branches.into_iter().filter_map(|branch| branch.xid).collect()
 }
 
 /// The branch whose lock caused `result`, or `None` if `result` is anything but `LOCK_CONFLICT`.

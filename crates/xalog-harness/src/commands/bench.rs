@@ -11,7 +11,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
 use serde::{Deserialize, Serialize};
-use xalog_harness::cluster::group::GroupSize;
+use xalog_cli::{
+    arguments::{TlsArguments, parse_duration, split_endpoint_list},
+    exit_status::ExitStatus,
+};
 use xalog_harness::{
     bench::{
         Bench, BenchOptions,
@@ -21,18 +24,17 @@ use xalog_harness::{
         load::{LoadOptions, Pace, estimate_cores_per_thread},
         report::BenchReport,
     },
-    cluster::LocalCluster,
     interrupts::find_disk_interrupt_cpu,
     machine::Machine,
-    process::CpuList,
     workload::Workload,
 };
-
-use super::local_nodes::{NodeArguments, create_temporary_directory, run_until_signal};
-use crate::{
-    arguments::{TlsArguments, parse_duration, split_endpoint_list},
-    exit_status::ExitStatus,
+use xalog_launcher::{
+    cluster::{LocalCluster, group::GroupSize},
+    command_line::{NodeArguments, create_temporary_directory, run_until_signal},
+    process::CpuList,
 };
+
+use crate::xalog_binary::XalogBinary;
 
 const REMOTE_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A local node's exit is noticed at once, so this only has to cover its recovery.
@@ -134,7 +136,7 @@ pub fn parse_positive_duration(text: &str) -> Result<Duration> {
         .context("expected a duration above zero")
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments, binary: &XalogBinary) -> Result<()> {
     if let Some(setup) = &arguments.process_setup {
         arguments.apply_generator_cpus(find_default_cpus(Path::new(&setup.directory)))?;
         // The parent has the same report, and prints it.
@@ -150,16 +152,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
         temporary_directory = create_temporary_directory(None)?;
         temporary_directory.path()
     };
-    let mut cluster_options =
-        arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
-    cluster_options.cores_per_thread = estimate_cores_per_thread(&workload);
-    cluster_options.has_failover = arguments.failover;
-    cluster_options.group_size = arguments.member_counts;
     let machine = Machine::measure(directory)?;
     let default_cpus = find_default_cpus(directory);
-    cluster_options.cpu_list = cluster_options.cpu_list.or(default_cpus);
-    let cluster =
-        arguments.endpoints.is_empty().then(|| LocalCluster::start(&cluster_options)).transpose()?;
+    let start_cluster = || {
+        let mut options = arguments.node_arguments.build_cluster_options(
+            &binary.find_path()?,
+            directory,
+            workload.node_count,
+        );
+        options.cores_per_thread = estimate_cores_per_thread(&workload);
+        options.has_failover = arguments.failover;
+        options.group_size = arguments.member_counts;
+        options.cpu_list = options.cpu_list.or(default_cpus);
+        LocalCluster::start(&options)
+    };
+    let cluster = arguments.endpoints.is_empty().then(start_cluster).transpose()?;
     // After the nodes have started, so that they do not inherit it, and before any runtime thread has.
     arguments.apply_generator_cpus(default_cpus)?;
     let remote_endpoints = || split_endpoint_list(&arguments.endpoints);

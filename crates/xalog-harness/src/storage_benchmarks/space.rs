@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use xalog_launcher::{process::ProcessUsage, session::XidSequence};
 
 use super::{
     direct_load::{run_direct_load, run_one_phase},
@@ -21,11 +22,9 @@ use super::{
 use crate::{
     bench::{
         load::{LoadControl, LoadOptions, Pace},
-        node::XidSequence,
         report::divide_rounded,
     },
     machine::DeviceUsage,
-    process::ProcessUsage,
     workload::{RowCodec, RowKind, SEQUENCE_BITS, Workload},
 };
 

@@ -1,13 +1,13 @@
-//! Each `xalog bench-storage` scenario at a tiny scale. A scenario fails at any wrong answer.
+//! Each `xalog-harness bench-storage` scenario at a tiny scale. A scenario fails at any wrong answer.
 
 use std::process::Command;
 
 use serde_json::Value;
-use xalog_harness::process::run_command;
+use xalog_launcher::process::run_command;
 
 /// The figures of each case, after the one that describes the machine.
 fn run_scenario(arguments: &str) -> Vec<Value> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_xalog"));
+    let mut command = Command::new(crate::HARNESS_EXECUTABLE);
     command.args(["bench-storage", "--json", "--segment-size=256KiB"]).args(arguments.split(' '));
     let output = run_command(&mut command).unwrap();
     output.lines().skip(1).map(|line| serde_json::from_str(line).unwrap()).collect()

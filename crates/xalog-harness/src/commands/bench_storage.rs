@@ -1,11 +1,15 @@
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
+use xalog_cli::arguments::parse_size;
 use xalog_harness::{
     bench::dataset::LOAD_BATCH_BYTES,
     machine::Machine,
-    scenarios::{
+    storage_benchmarks::{
         ScenarioContext,
         figures::Figures,
         large_store::{LoadOptions, StoreOptions, measure_large_store},
@@ -16,12 +20,9 @@ use xalog_harness::{
         space::{self, StalledOptions},
     },
 };
+use xalog_launcher::command_line::{NodeArguments, create_temporary_directory, run_until_signal};
 
-use super::{
-    bench::{create_count_parser, parse_positive_duration, parse_rate},
-    local_nodes::{NodeArguments, create_temporary_directory, run_until_signal},
-};
-use crate::arguments::parse_size;
+use super::bench::{create_count_parser, parse_positive_duration, parse_rate};
 
 /// Measure one node's restart time, memory, disk use, cleaning, or other kinds of request
 #[derive(Args)]
@@ -256,9 +257,9 @@ fn parse_written_size(text: &str) -> Result<u64, String> {
 }
 
 #[tokio::main]
-pub async fn run(arguments: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments, executable: &Path) -> Result<()> {
     let directory = create_temporary_directory(arguments.directory.as_deref())?;
-    let cluster_options = arguments.node_arguments.build_cluster_options(directory.path(), 1)?;
+    let cluster_options = arguments.node_arguments.build_cluster_options(executable, directory.path(), 1);
     let context =
         ScenarioContext { cluster_options, load_batch_bytes: LOAD_BATCH_BYTES, is_json: arguments.json };
     context.report_figures(

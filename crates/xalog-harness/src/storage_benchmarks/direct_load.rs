@@ -8,6 +8,7 @@ use std::{
 use anyhow::Result;
 use tokio::task::JoinSet;
 use xalog_client::{Branch, Client};
+use xalog_launcher::session::{NodeSession, retry_until_admitted};
 use xalog_proto::Xid;
 
 use super::{
@@ -15,10 +16,7 @@ use super::{
     fixture::{Fixture, describe_load},
 };
 use crate::{
-    bench::{
-        node::{NodeSession, retry_until_admitted},
-        statistics::LoadStatistics,
-    },
+    bench::statistics::LoadStatistics,
     workload::{BookingGenerator, BranchPlan, Workload},
 };
 

@@ -1,4 +1,4 @@
-//! `xalog chaos` and `xalog storm` on real processes.
+//! `xalog-harness chaos` and `xalog-harness storm` on real processes.
 
 use std::{
     fs,
@@ -7,8 +7,8 @@ use std::{
 
 use serde_json::Value;
 
-fn run_xalog(arguments: &str, directory: &tempfile::TempDir) -> Output {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_xalog"));
+fn run_harness(arguments: &str, directory: &tempfile::TempDir) -> Output {
+    let mut command = Command::new(crate::HARNESS_EXECUTABLE);
     command.args(arguments.split(' ')).current_dir(directory).output().unwrap()
 }
 
@@ -27,7 +27,7 @@ fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) -> Value {
     directory.disable_cleanup(true);
     println!("the history is under {:?}", directory.path());
     let arguments = format!("chaos --seed 1 --nodes 3 --rate 400 --directory run --json {fault_arguments}");
-    let report = parse_report(run_xalog(&arguments, &directory));
+    let report = parse_report(run_harness(&arguments, &directory));
     assert_eq!(report["fault_counts"].as_object().unwrap().len(), expected_kind_count);
     for name in [
         "transactions committed on several nodes",
@@ -41,12 +41,12 @@ fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) -> Value {
         assert!(report["coverage"][name].as_u64() > Some(0), "the run has no {name}");
     }
 
-    let offline_report = parse_report(run_xalog("chaos --check run/history --json", &directory));
+    let offline_report = parse_report(run_harness("chaos --check run/history --json", &directory));
     assert_eq!(offline_report["coverage"], report["coverage"]);
 
     let history = fs::read(directory.path().join("run/history")).unwrap();
     fs::write(directory.path().join("truncated"), &history[..history.len() / 2]).unwrap();
-    assert!(!run_xalog("chaos --check truncated", &directory).status.success());
+    assert!(!run_harness("chaos --check truncated", &directory).status.success());
     directory.disable_cleanup(false);
     report["coverage"].clone()
 }
@@ -89,20 +89,20 @@ fn promises_hold_under_power_loss() {
 
 #[test]
 fn fault_that_cannot_be_injected_is_refused() {
-    let output = run_xalog("chaos --endpoints 127.0.0.1:0 --faults kill", &tempfile::tempdir().unwrap());
+    let output = run_harness("chaos --endpoints 127.0.0.1:0 --faults kill", &tempfile::tempdir().unwrap());
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("the fault kill cannot be injected"));
 }
 
 fn run_small_storm(further_arguments: &str) -> Value {
     let directory = tempfile::tempdir().unwrap();
-    let workload = include_str!("../../../workloads/fleet.toml")
+    let workload = include_str!("../../../../workloads/fleet.toml")
         .replace("node_count = 40", "node_count = 4")
         .replace("keys_per_node = 250000", "keys_per_node = 2000")
         .replace("{ min = 2, max = 4 }", "{ min = 2, max = 2 }");
     fs::write(directory.path().join("small.toml"), workload).unwrap();
     let arguments = "storm --workload small.toml --crash kill --rate 200 --duration 1s --json";
-    parse_report(run_xalog(&format!("{arguments} {further_arguments}"), &directory))
+    parse_report(run_harness(&format!("{arguments} {further_arguments}"), &directory))
 }
 
 #[test]
@@ -120,4 +120,15 @@ fn storm_with_a_second_crash_loses_nothing() {
     assert!(report["in_doubt_count_after_second_crash"].as_u64().unwrap() < 10_000);
     assert!(report["refused_contradiction_count"].as_u64() > Some(0));
     assert!(report["normal"]["bookings_per_second"].as_u64() > Some(0));
+}
+
+#[test]
+fn chaos_refuses_a_directory_with_files() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("notes.txt"), "text").unwrap();
+    let output = run_harness("chaos --directory .", &directory);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("notes.txt\" exists"), "{output:?}");
+    assert_eq!(fs::read_to_string(directory.path().join("notes.txt")).unwrap(), "text");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
 }

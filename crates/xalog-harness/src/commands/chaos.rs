@@ -1,4 +1,4 @@
-//! `xalog chaos`, and the hidden subcommand that its coordinator processes run.
+//! `xalog-harness chaos`, and the hidden subcommand that its coordinator processes run.
 
 use std::{
     future,
@@ -12,22 +12,23 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
+use xalog_cli::{
+    arguments::{parse_duration, parse_size, split_endpoint_list},
+    exit_status::ExitStatus,
+};
 use xalog_engine::ownership::{LOST_AND_FOUND_NAME, check_entries};
-use xalog_harness::cluster::group::GroupSize;
 use xalog_harness::{
     chaos::{ChaosOptions, FaultKind, HISTORY_FILE_NAME, Nodes, run_chaos, run_coordinator_load},
     history::{History, checker::check_history, read_events},
 };
+use xalog_launcher::{
+    cluster::group::GroupSize,
+    command_line::{create_temporary_directory, run_until_signal},
+};
 use xalog_platform::file_system::OsFileSystem;
 
-use super::{
-    bench::{create_count_parser, parse_rate},
-    local_nodes::{create_temporary_directory, run_until_signal},
-};
-use crate::{
-    arguments::{parse_duration, parse_size, split_endpoint_list},
-    exit_status::ExitStatus,
-};
+use super::bench::{create_count_parser, parse_rate};
+use crate::xalog_binary::XalogBinary;
 
 /// Run a cluster under load and random faults, and check what its clients saw
 #[derive(Args)]
@@ -97,7 +98,7 @@ pub struct CoordinatorArguments {
     load_json: String,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments, binary: &XalogBinary) -> Result<()> {
     if let Some(path) = &arguments.print {
         return print_history(path);
     }
@@ -114,6 +115,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             format!("--cache-size={}", arguments.cache_size),
         ];
         Nodes::Local {
+            executable: binary.find_path()?,
             count: arguments.nodes,
             group_size: arguments.failover.then_some(arguments.group_size),
             serve_arguments: [&sizes, &arguments.serve_arguments[..]].concat(),
@@ -136,7 +138,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         None => temporary_directory.insert(create_temporary_directory(None)?).path().into(),
     };
     let options = ChaosOptions {
-        executable: std::env::current_exe()?,
+        coordinator_executable: std::env::current_exe()?,
         directory,
         nodes,
         coordinator_count: arguments.coordinators,
@@ -153,7 +155,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     let progress = ProgressBar::new(options.fault_count as u64);
     // The run has to end by itself, to unmount its volumes.
-    let signal_handler = thread::spawn(|| super::block_on(run_until_signal(future::pending())));
+    let signal_handler = thread::spawn(|| xalog_cli::block_on(run_until_signal(future::pending())));
     let report = run_chaos(&options, &|fault_count| {
         progress.set_position(fault_count as u64);
         if signal_handler.is_finished() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -167,7 +169,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 pub fn run_coordinator(arguments: CoordinatorArguments) -> Result<()> {
-    super::block_on(run_coordinator_load(serde_json::from_str(&arguments.load_json)?))
+    xalog_cli::block_on(run_coordinator_load(serde_json::from_str(&arguments.load_json)?))
 }
 
 fn print_history(path: &Path) -> Result<()> {

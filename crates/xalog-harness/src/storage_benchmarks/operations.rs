@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use xalog_client::{Branch, ClientOptions, operation};
+use xalog_launcher::session::{XidSequence, get_blocking_xid};
 use xalog_proto::{
     BranchState, CommitRequest, Completion, ExecuteRequest, ReadRequest, Xid,
     resource_manager_client::ResourceManagerClient,
@@ -15,10 +16,7 @@ use super::{
     fixture::{Fixture, ScenarioContext, build_mix, build_workload, describe_disk, get_row_bytes},
 };
 use crate::{
-    bench::{
-        node::{XidSequence, get_blocking_xid},
-        stalled::run_concurrently,
-    },
+    bench::stalled::run_concurrently,
     workload::{BranchMix, RowKind, Workload, mix_bits},
 };
 

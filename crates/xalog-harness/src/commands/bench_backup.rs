@@ -1,14 +1,15 @@
-use std::{path::PathBuf, time::Duration};
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use xalog_harness::fleet_backup::BackupBench;
+use xalog_launcher::command_line::{NodeArguments, create_temporary_directory};
 
-use super::{
-    bench::{create_count_parser, parse_positive_duration},
-    local_nodes::{NodeArguments, create_temporary_directory},
-};
-use crate::output::print_line;
+use super::bench::{create_count_parser, parse_positive_duration};
 
 /// One full backup and then incremental ones. Starting over bounds the disk space.
 const ROUNDS_PER_FLEET: usize = 4;
@@ -38,15 +39,16 @@ pub struct Arguments {
     node_arguments: NodeArguments,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments, executable: &Path) -> Result<()> {
     let (rate, mut pauses) = (arguments.rate as f64, Vec::new());
     while pauses.len() < arguments.rounds {
         let directory = create_temporary_directory(arguments.directory.as_deref())?;
-        let options = arguments.node_arguments.build_cluster_options(directory.path(), arguments.nodes)?;
+        let options =
+            arguments.node_arguments.build_cluster_options(executable, directory.path(), arguments.nodes);
         let bench = BackupBench::start_fleet(options, rate, (rate / RATE_PER_CLIENT).ceil() as usize)?;
         for round in (pauses.len() + 1..=arguments.rounds).take(ROUNDS_PER_FLEET) {
             let report = bench.run_round(arguments.warm_up).with_context(|| format!("round {round}"))?;
-            print_line(serde_json::to_string(&report)?)?;
+            writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;
             pauses.push(Duration::from_micros(report.backup.pause_us));
         }
     }

@@ -9,9 +9,9 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
-use xalog_harness::{cluster::ClusterOptions, process::CpuList};
+use xalog_cli::arguments::parse_size;
 
-use crate::arguments::parse_size;
+use crate::{cluster::ClusterOptions, process::CpuList};
 
 #[derive(Args, Clone)]
 #[command(next_help_heading = "Node processes")]
@@ -34,15 +34,20 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
-    pub fn build_cluster_options(&self, directory: &Path, node_count: usize) -> Result<ClusterOptions> {
+    pub fn build_cluster_options(
+        &self,
+        executable: &Path,
+        directory: &Path,
+        node_count: usize,
+    ) -> ClusterOptions {
         let sizes = [("--cache-size", self.cache_size), ("--segment-size", self.segment_size)];
         let size_arguments = sizes.into_iter().filter_map(|(flag, size)| Some(format!("{flag}={}", size?)));
-        Ok(ClusterOptions {
+        ClusterOptions {
             serve_arguments: size_arguments.chain(self.serve_arguments.iter().cloned()).collect(),
             cpu_list: self.node_cpus,
             memory_limit_bytes: self.node_memory_limit,
-            ..ClusterOptions::new(env::current_exe()?, directory, node_count)
-        })
+            ..ClusterOptions::new(executable, directory, node_count)
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
+use xalog_launcher::session::NodeSession;
 
 use super::{
     figures::{Figures, compute_rate, convert_to_mib},
@@ -13,7 +14,6 @@ use super::{
 use crate::{
     bench::{
         load::{LoadControl, LoadOptions, Pace},
-        node::NodeSession,
         report::divide_rounded,
         statistics::{LatencyHistogram, LatencySummary},
     },

@@ -1,7 +1,5 @@
 //! `xalog demo`: bookings on three nodes, a failover, a crash between the two phases, recovery and an audit.
 
-mod freight;
-
 use std::{
     collections::{BTreeMap, HashSet},
     io::{self, Write},
@@ -10,23 +8,20 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use freight::{
-    BILLING_NODE, CUSTOMER_COUNT, ExpectedRows, FreightBooking, INVENTORY_NODE, NODE_NAMES, SAILING_COUNT,
-    SHIPMENTS_NODE, SLOTS_PER_SAILING, build_decrement, format_customer_key, format_sailing_key,
-    parse_counter,
-};
 use futures::{StreamExt, future::try_join_all, stream};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_client::{Branch, ClientOptions, find_leader_address, operation};
 use xalog_coordinator::{Coordinator, CoordinatorOptions};
+use xalog_launcher::{
+    cluster::{ClusterOptions, LocalCluster, LocalNode, group::LocalGroup},
+    session::{NodeSession, get_blocking_xid, list_in_doubt_xids},
+};
 use xalog_proto::{ErrorCode, Xid};
 
-use crate::{
-    bench::{
-        node::{NodeSession, get_blocking_xid},
-        stalled::list_in_doubt_xids,
-    },
-    cluster::{ClusterOptions, LocalCluster, LocalNode, group::LocalGroup},
+use super::freight::{
+    BILLING_NODE, CUSTOMER_COUNT, ExpectedRows, FreightBooking, INVENTORY_NODE, NODE_NAMES, SAILING_COUNT,
+    SHIPMENTS_NODE, SLOTS_PER_SAILING, build_decrement, format_customer_key, format_sailing_key,
+    parse_counter,
 };
 
 const BOOKING_COUNT: usize = 2000;
@@ -85,9 +80,9 @@ fn print_detail(text: String) -> io::Result<()> {
     writeln!(io::stdout(), "        {text}")
 }
 
-fn check_claim(holds: bool, claim: &str) -> Result<()> {
-    writeln!(io::stdout(), "   {} {claim}", if holds { "ok  " } else { "FAIL" })?;
-    ensure!(holds, "this check failed: {claim}");
+fn report_check(has_passed: bool, description: &str) -> Result<()> {
+    writeln!(io::stdout(), "   {} {description}", if has_passed { "ok  " } else { "FAIL" })?;
+    ensure!(has_passed, "this check failed: {description}");
     Ok(())
 }
 
@@ -175,7 +170,7 @@ impl<'a> Demo<'a> {
             start_time.elapsed().as_secs_f64()
         ))?;
         let successor = find_leader_address(&endpoint, &ClientOptions::default()).await?;
-        check_claim(
+        report_check(
             successor != leader.get_endpoint(),
             &format!("failed over: {successor} leads, without an operator"),
         )?;
@@ -255,7 +250,7 @@ impl<'a> Demo<'a> {
         lines.sort();
         lines.into_iter().try_for_each(print_detail)?;
         let expected_xids: HashSet<Xid> = bookings.iter().map(|booking| booking.xid.clone()).collect();
-        check_claim(listed_xids == expected_xids, "listed: exactly the prepared branches are in doubt")?;
+        report_check(listed_xids == expected_xids, "listed: exactly the prepared branches are in doubt")?;
         let (mut are_locked, mut are_invisible) = (true, true);
         for InDoubtBooking { booking, xid, .. } in bookings {
             for key in [format_customer_key(booking.customer), booking.format_invoice_key()] {
@@ -263,13 +258,13 @@ impl<'a> Demo<'a> {
                 are_invisible &= get_blocking_xid(&billing.probe_read(key.into()).await) == Some(xid);
             }
         }
-        check_claim(are_locked, "locked: a delete of their keys is refused, naming the branch")?;
-        check_claim(are_invisible, "invisible: a read of their keys is refused too")?;
+        report_check(are_locked, "locked: a delete of their keys is refused, naming the branch")?;
+        report_check(are_invisible, "invisible: a read of their keys is refused too")?;
         let other_key = format_customer_key(IN_DOUBT_COUNT).into_bytes();
         let is_available = billing.probe_write(other_key.clone()).await.is_ok()
             && billing.probe_read(other_key.clone()).await?.as_ref()
                 == self.expected_rows.0[BILLING_NODE].get(&other_key);
-        check_claim(is_available, "available: another customer's row can be locked and read at once")
+        report_check(is_available, "available: another customer's row can be locked and read at once")
     }
 
     async fn sell_sailing(&mut self, in_doubt_booking: FreightBooking) -> Result<()> {
@@ -288,15 +283,15 @@ impl<'a> Demo<'a> {
         let coordinator = self.open_coordinator("second-coordinator").await?;
         let sold_count = self.run_bookings(&coordinator, bookings).await?;
         coordinator.close().await;
-        check_claim(
+        report_check(
             sold_count == free_count,
             &format!("still selling: the other {free_count} slots are sold"),
         )?;
-        check_claim(
+        report_check(
             self.probe_slots(sailing, held_count).await == Err(Some(ErrorCode::LockConflict)),
             &format!("never oversold: a request for the last {held_count} gets a retryable refusal"),
         )?;
-        check_claim(
+        report_check(
             self.probe_slots(sailing, held_count + 1).await == Err(Some(ErrorCode::ConditionFailed)),
             &format!("sold out: a request for {} fails, whatever the decision will be", held_count + 1),
         )
@@ -317,7 +312,7 @@ impl<'a> Demo<'a> {
         print_detail(format!("{committed_count} branches committed, {rolled_back_count} rolled back"))?;
         let listings =
             try_join_all(self.sessions.iter().map(|session| list_in_doubt_xids(&session.client))).await?;
-        check_claim(
+        report_check(
             report.is_complete() && listings.iter().all(HashSet::is_empty),
             "no node has a branch in doubt",
         )?;
@@ -335,8 +330,8 @@ impl<'a> Demo<'a> {
                 are_slots_free &= self.probe_slots(booking.sailing, booking.slot_count).await.is_ok();
             }
         }
-        check_claim(are_slots_free, "the slots of the rolled-back bookings can be sold again")?;
-        check_claim(are_final, "a repeated decision succeeds, and a conflicting one is refused")
+        report_check(are_slots_free, "the slots of the rolled-back bookings can be sold again")?;
+        report_check(are_final, "a repeated decision succeeds, and a conflicting one is refused")
     }
 
     async fn audit_rows(&mut self) -> Result<()> {
@@ -351,12 +346,12 @@ impl<'a> Demo<'a> {
             while let Some(page) = scan.read_page().await? {
                 rows.extend(page.into_iter().map(|row| (row.key.to_vec(), row.value.to_vec())));
             }
-            check_claim(
+            report_check(
                 rows == *expected_rows,
                 &format!("{name}: all {} rows match the committed bookings", rows.len()),
             )?;
         }
         let free_counts = self.expected_rows.0[INVENTORY_NODE].values().map(|value| parse_counter(value));
-        check_claim(free_counts.min() >= Some(0), "no sailing is oversold")
+        report_check(free_counts.min() >= Some(0), "no sailing is oversold")
     }
 }

@@ -1,13 +1,12 @@
-//! `xalog bench`, its audit, `xalog demo` and `xalog cluster`, on real node processes.
+//! `xalog-harness bench` and its audit, on real node processes.
 
 use std::{
     fs,
     io::{BufRead, BufReader},
-    net::TcpStream,
     path::PathBuf,
     process::{Child, Command, Stdio},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use serde_json::Value;
@@ -18,15 +17,18 @@ use xalog_harness::{
         dataset::Dataset,
         group::{Group, GroupOptions},
         ledger::NodeLedger,
-        node::{NodeSession, XidSequence, retry_request},
-        stalled::{StalledBranches, list_in_doubt_xids},
+        stalled::StalledBranches,
     },
-    cluster::{ClusterOptions, LocalCluster},
-    process::run_command,
     workload::{RowKind, Workload},
 };
+use xalog_launcher::{
+    cluster::{ClusterOptions, LocalCluster},
+    process::run_command,
+    session::{NodeSession, XidSequence, list_in_doubt_xids, retry_request},
+};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xalog");
+use crate::{HARNESS_EXECUTABLE, get_xalog_path};
+
 const TIMEOUT: Duration = Duration::from_secs(120);
 const WORKLOAD: &str = "
 seed = 3
@@ -53,7 +55,8 @@ impl TestBench {
     fn start(node_count: usize) -> Self {
         let directory = TempDir::new().unwrap();
         let cluster =
-            LocalCluster::start(&ClusterOptions::new(EXECUTABLE, directory.path(), node_count)).unwrap();
+            LocalCluster::start(&ClusterOptions::new(get_xalog_path(), directory.path(), node_count))
+                .unwrap();
         let bench = Self { cluster, directory };
         fs::write(bench.get_workload_path(), WORKLOAD).unwrap();
         bench
@@ -71,7 +74,7 @@ impl TestBench {
 
     /// Uses this cluster's nodes if it has any.
     fn spawn_bench(&self, arguments: &str) -> Child {
-        let mut command = Command::new(EXECUTABLE);
+        let mut command = Command::new(HARNESS_EXECUTABLE);
         command.args(["bench", "--json", "--warm-up=0s", "--workload"]).arg(self.get_workload_path());
         if !self.cluster.get_endpoints().is_empty() {
             command.args(["--endpoints", &self.cluster.get_endpoints().join(",")]);
@@ -381,7 +384,7 @@ fn bench_starts_groups_and_reuses_them() {
 #[test]
 fn no_booking_fails_in_a_failover_and_the_report_has_its_gap() {
     let mut bench = TestBench::start(0);
-    let options = ClusterOptions::new(EXECUTABLE, bench.directory.path(), 2);
+    let options = ClusterOptions::new(get_xalog_path(), bench.directory.path(), 2);
     bench.cluster = LocalCluster::start(&ClusterOptions { has_failover: true, ..options }).unwrap();
     fs::write(bench.get_workload_path(), WORKLOAD.replace("rollback_ratio = 0.1", "rollback_ratio = 0.5"))
         .unwrap();
@@ -397,41 +400,6 @@ fn no_booking_fails_in_a_failover_and_the_report_has_its_gap() {
     // No member starts an election sooner.
     let is_failover = |gap: &Value| gap["node_index"] == 1 && gap["duration_ms"].as_f64() > Some(250.0);
     assert!(report["commit_gaps"].as_array().unwrap().iter().any(is_failover), "{report}");
-}
-
-#[test]
-fn demo_passes_and_removes_its_files() {
-    let directory = TempDir::new().unwrap();
-    let output =
-        run_command(Command::new(EXECUTABLE).args(["demo", "--directory"]).arg(directory.path())).unwrap();
-    assert!(output.contains("All checks passed"), "{output}");
-    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
-}
-
-#[test]
-fn nodes_end_when_the_cluster_process_is_killed() {
-    let directory = TempDir::new().unwrap();
-    let mut command = Command::new(EXECUTABLE);
-    command.args(["cluster", "--json", "--nodes", "2", "--directory"]).arg(directory.path());
-    let mut cluster = command.stdout(Stdio::piped()).spawn().unwrap();
-    let line = BufReader::new(cluster.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    let nodes: Value = serde_json::from_str(&line).unwrap();
-    let count_running_nodes = || {
-        // An exited process has no executable, even before it is reaped.
-        let is_running = |process_id: &&Value| fs::read_link(format!("/proc/{process_id}/exe")).is_ok();
-        nodes["process_ids"].as_array().unwrap().iter().filter(is_running).count()
-    };
-    TcpStream::connect(nodes["endpoints"][1].as_str().unwrap()).unwrap();
-    assert_eq!(count_running_nodes(), 2);
-
-    cluster.kill().unwrap();
-    cluster.wait().unwrap();
-
-    let start_time = Instant::now();
-    while count_running_nodes() > 0 {
-        assert!(start_time.elapsed() < TIMEOUT, "a node outlived the cluster process");
-        thread::sleep(Duration::from_millis(10));
-    }
 }
 
 #[test]

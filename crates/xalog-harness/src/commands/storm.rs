@@ -1,17 +1,18 @@
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Result;
 use clap::Args;
+use xalog_cli::exit_status::ExitStatus;
 use xalog_harness::{
     storm::{Crash, StormOptions, run_storm},
     workload::Workload,
 };
+use xalog_launcher::command_line::{NodeArguments, create_temporary_directory, run_until_signal};
 
-use super::{
-    bench::{create_count_parser, parse_positive_duration, parse_rate},
-    local_nodes::{NodeArguments, create_temporary_directory, run_until_signal},
-};
-use crate::exit_status::ExitStatus;
+use super::bench::{create_count_parser, parse_positive_duration, parse_rate};
 
 /// Crash half of a loaded cluster with branches in doubt, and time their resolution
 #[derive(Args)]
@@ -50,7 +51,7 @@ pub struct Arguments {
 }
 
 #[tokio::main]
-pub async fn run(arguments: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments, executable: &Path) -> Result<()> {
     let refuse_arguments =
         |error: anyhow::Error| ExitStatus::InvalidArgument.with_message(format!("{error:#}"));
     let workload = Workload::read_file(&arguments.workload).map_err(refuse_arguments)?;
@@ -61,7 +62,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         .map(|parent| create_temporary_directory(Some(parent)))
         .transpose()?;
     let options = StormOptions {
-        cluster: arguments.node_arguments.build_cluster_options(directory.path(), workload.node_count)?,
+        cluster: arguments.node_arguments.build_cluster_options(
+            executable,
+            directory.path(),
+            workload.node_count,
+        ),
         workload,
         directory: directory.path().into(),
         rack_directory: rack_directory.as_ref().map(|directory| directory.path().into()),

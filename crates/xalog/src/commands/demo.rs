@@ -1,9 +1,12 @@
+mod freight;
+mod steps;
+
 use std::{env, path::PathBuf};
 
 use clap::Args;
-use xalog_harness::demo::run_demo;
+use xalog_launcher::command_line::{create_temporary_directory, run_until_signal};
 
-use super::local_nodes::{create_temporary_directory, run_until_signal};
+use self::steps::run_demo;
 
 /// Run bookings on three nodes, fail one over, kill one between the two phases, and check the results
 #[derive(Args)]

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Result, ensure};
 use tokio::task::JoinSet;
 use xalog_client::{Branch, Client, operation};
+use xalog_launcher::session::retry_until_admitted;
 use xalog_proto::{BranchState, ErrorCode, Xid};
 
 use super::{
@@ -22,10 +23,7 @@ use super::{
     store_files::DiskUsage,
 };
 use crate::{
-    bench::{
-        node::retry_until_admitted, progress::run_with_progress, report::divide_rounded,
-        stalled::run_concurrently,
-    },
+    bench::{progress::run_with_progress, report::divide_rounded, stalled::run_concurrently},
     workload::{Workload, mix_bits},
 };
 

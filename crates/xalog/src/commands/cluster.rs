@@ -1,4 +1,5 @@
 use std::{
+    env,
     io::{self, Write},
     path::PathBuf,
     time::Duration,
@@ -7,9 +8,10 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 use serde_json::json;
-use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode, group::GroupSize};
-
-use super::local_nodes::{NodeArguments, register_stop_signals};
+use xalog_launcher::{
+    cluster::{ClusterOptions, LocalCluster, LocalNode, group::GroupSize},
+    command_line::{NodeArguments, register_stop_signals},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -38,8 +40,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let options =
-        arguments.node_arguments.build_cluster_options(&arguments.directory, arguments.nodes.into())?;
+    let options = arguments.node_arguments.build_cluster_options(
+        &env::current_exe()?,
+        &arguments.directory,
+        arguments.nodes.into(),
+    );
     super::block_on(async {
         let stop_signal = register_stop_signals()?;
         let mut cluster = LocalCluster::start(&ClusterOptions {

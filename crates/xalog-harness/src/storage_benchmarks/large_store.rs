@@ -17,6 +17,11 @@ use xalog_engine::{
     EngineOptions, Environment,
     offline::generator::{StoreShape, add_segments, generate_store},
 };
+use xalog_launcher::{
+    cluster::{ClusterOptions, LocalCluster, LocalNode},
+    process::{ProcessUsage, run_command},
+    session::{NodeSession, XidSequence, retry_until_admitted},
+};
 
 use super::{
     direct_load::LOCK_TIMEOUT,
@@ -25,15 +30,8 @@ use super::{
     store_files::{DiskUsage, evict_files},
 };
 use crate::{
-    bench::{
-        node::{NodeSession, XidSequence, retry_until_admitted},
-        pacing::PreciseTimer,
-        report::divide_rounded,
-        statistics::LatencyHistogram,
-    },
-    cluster::{ClusterOptions, LocalCluster, LocalNode},
+    bench::{pacing::PreciseTimer, report::divide_rounded, statistics::LatencyHistogram},
     machine::DeviceUsage,
-    process::{ProcessUsage, run_command},
 };
 
 const KEY_LENGTH: usize = 24;

@@ -10,6 +10,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use xalog_client::{AdminClient, ClientOptions};
+use xalog_launcher::{
+    cluster::{ClusterOptions, LocalCluster, LocalNode},
+    process::{ProcessUsage, run_command},
+    session::NodeSession,
+};
 
 use super::{
     figures::{Figures, compute_rate, convert_to_mib},
@@ -20,14 +25,11 @@ use crate::{
         dataset::{Dataset, ScanSummary},
         ledger::NodeLedger,
         load::{LoadControl, LoadGenerator, LoadOptions, Pace},
-        node::NodeSession,
         progress::{create_load_describer, run_with_progress},
         stalled::StalledBranches,
         statistics::LoadStatistics,
     },
-    cluster::{ClusterOptions, LocalCluster, LocalNode},
     power_loss::PowerLossVolume,
-    process::{ProcessUsage, run_command},
     workload::{BranchMix, Workload},
 };
 

@@ -111,6 +111,7 @@ abstract sealed class AbstractXaResource<B extends XaBranch> implements XAResour
         if (flags == TMFAIL) {
             branch.markRollbackOnly(Failures.createRolledBack("XID " + xid + " ended with TMFAIL", true));
         } else if (flags == TMSUCCESS && branch.getFailure() != null) {
+            branch.adoptFailedCondition();
             throw convertBranchFailure(branch);
         }
     }

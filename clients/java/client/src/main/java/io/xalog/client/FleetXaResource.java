@@ -95,6 +95,7 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
         try {
             branch.prepare();
         } catch (XalogException failure) {
+            branch.adoptFailedCondition();
             // Narayana does not call rollback after XA_RB*.
             boolean isAtomic = branch.abort();
             branch.unregisterBranch();

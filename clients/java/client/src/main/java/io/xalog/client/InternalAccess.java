@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.xalog.client.internal.Store;
 import io.xalog.client.internal.commit.FleetCoordinator;
 import io.xalog.v1.Error;
+import io.xalog.v1.Operation;
 import java.util.function.BiPredicate;
 import javax.transaction.xa.XAResource;
 
@@ -34,10 +35,13 @@ public final class InternalAccess {
         return resource instanceof AbstractXaResource;
     }
 
-    /** Selects the subclass by the error's code. */
+    public static XalogException createFailedCondition(Error error, String storeId, Operation operation) {
+        return new ConditionFailedException(error, storeId, operation);
+    }
+
+    /** Selects the subclass by the error's code, for the errors that need no further data. */
     public static XalogException createException(Error error, boolean wasSent, Throwable cause) {
         return switch (error.getCode()) {
-            case ERROR_CODE_CONDITION_FAILED -> new ConditionFailedException(error);
             case ERROR_CODE_HISTORY_EXPIRED, ERROR_CODE_HISTORY_DIVERGED -> new HistoryUnavailableException(error);
             case ERROR_CODE_PERMISSION_DENIED -> new PermissionDeniedException(error, wasSent);
             case ERROR_CODE_SNAPSHOT_EXPIRED -> new SnapshotExpiredException(error);

@@ -73,6 +73,15 @@ public abstract sealed class KeyValueSession extends KeyValueReader permits Loca
         getBranch().submit(() -> List.of(operations));
     }
 
+    /**
+     * Like {@link #submit}, and also buffers bounds and checks, so that they can travel with the vote. A failed one
+     * then fails the commit; see {@link ConditionFailedException#findCause}. An earlier request to this store carries
+     * them instead. They are sent at once under Atomikos, or after a resource that is not xalog's has been enlisted.
+     */
+    public final void submitWithVote(Operation... operations) {
+        getBranch().submit(() -> List.of(operations), true);
+    }
+
     @Override
     final List<OperationResult> executeOperations(Supplier<List<Operation>> operations) {
         return getBranch().execute(operations);

@@ -79,6 +79,7 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
                 return XA_OK;
             }
         } catch (XalogException failure) {
+            branch.adoptFailedCondition();
             // Managers need not call rollback after XA_RB*, so that code requires a certain rollback.
             if (!branch.abort()) {
                 throw createException(XAException.XAER_RMFAIL, failure);

@@ -3,6 +3,7 @@ package io.xalog.client.internal;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
+import io.xalog.client.ConditionFailedException;
 import io.xalog.client.InternalAccess;
 import io.xalog.client.XalogException;
 import io.xalog.v1.BranchState;
@@ -81,6 +82,12 @@ public final class Failures {
             case ERROR_CODE_DUPLICATE_XID, ERROR_CODE_ALREADY_DECIDED -> false;
             default -> failure.getError().getState() == BranchState.BRANCH_STATE_ROLLED_BACK;
         };
+    }
+
+    /** Whether later is a failed condition, which the caller must get instead of retrying after earlier. */
+    public static boolean hidesCondition(Throwable earlier, Throwable later) {
+        return later instanceof ConditionFailedException && earlier instanceof XalogException failure
+                && failure.isRetryable();
     }
 
     /** A decision was refused, because of a fence or an accepted loss of data. */

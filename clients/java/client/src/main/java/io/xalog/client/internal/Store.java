@@ -80,7 +80,7 @@ public final class Store {
         return endpoint.equals(other.endpoint) && (!areBothPinned || pinnedStoreId.equals(other.pinnedStoreId));
     }
 
-    private static String formatStoreId(ByteString storeId) {
+    public static String formatStoreId(ByteString storeId) {
         return HexFormat.of().formatHex(storeId.toByteArray());
     }
 }

@@ -19,6 +19,7 @@ import com.arjuna.ats.jta.xa.XidImple;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.NodeFixture;
+import io.xalog.client.Operations;
 import io.xalog.client.RequestProxy;
 import io.xalog.client.Retries;
 import io.xalog.client.ScanOption;
@@ -355,6 +356,35 @@ class NarayanaTest extends TransactionManagerTest {
             assertThrows(ConditionFailedException.class, () -> enlistSession(0).increment(key, -1, 0));
             manager.rollback();
         });
+    }
+
+    @Test
+    void conditionWithTheVoteLocksBeforeALaterResourceVotes() throws Exception {
+        AtomicBoolean wasLocked = new AtomicBoolean();
+        manager.begin();
+        enlistSession(0).submitWithVote(Operations.increment(key, 1, 0));
+        assertFalse(isLockedOnFirstNode());
+        enlistPrepareHook(() -> wasLocked.getAndSet(isLockedOnFirstNode()));
+        manager.commit();
+        assertTrue(wasLocked.get());
+    }
+
+    /** Narayana reports only the first branch's failure. */
+    @Test
+    void conflictOfTheFirstBranchDoesNotHideTheConditionOfTheSecond() throws Exception {
+        try (XalogClient nonWaitingClient = XalogClient.newBuilder(nodes.get(0).getEndpoint())
+                        .setLockTimeout(Duration.ZERO).build();
+                LocalTransaction holder = clients.get(0).beginTransaction()) {
+            new NarayanaRecoveryHelper(nonWaitingClient);
+            holder.getForUpdate(key);
+            manager.begin();
+            XalogSession session = nonWaitingClient.createSession();
+            manager.getTransaction().enlistResource(session.getXAResource());
+            session.submitWithVote(Operations.put(key, key));
+            assertThrows(ConditionFailedException.class, () -> enlistSession(1).add(key, -1, 0));
+            assertTrue(ConditionFailedException.findCause(assertThrows(RollbackException.class, manager::commit))
+                    .isPresent());
+        }
     }
 
     private record BeforeCompletion(Runnable action) implements Synchronization {

@@ -1,6 +1,7 @@
 package io.xalog.client.internal.branch;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.ConditionFailedException;
 import io.xalog.client.OutcomeUnknownException;
 import io.xalog.client.PermissionDeniedException;
 import io.xalog.client.Retries;
@@ -58,6 +59,7 @@ public final class Branch extends XaBranch {
 
     private final ReentrantLock executionLock = new ReentrantLock();
     private final long lockRank = NEXT_LOCK_RANK.getAndIncrement();
+    private final LockDeferral lockDeferral;
     private final WriteBuffer buffer;
     private ByteString token = ByteString.EMPTY;
     /** Null unless {@link #selectVoteStream} was called. */
@@ -95,7 +97,7 @@ public final class Branch extends XaBranch {
             call = sender.get();
         }
 
-        StoreCall getCall() {
+        public StoreCall getCall() {
             return call;
         }
 
@@ -164,29 +166,28 @@ public final class Branch extends XaBranch {
         initialXid = xid;
         ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
         siblingGroup = adapter == null ? null : adapter.findSiblingGroup(xid);
-        WriteBuffer.Deferral deferral = isLocal ? WriteBuffer.Deferral.ALL : chooseDeferral();
-        buffer = new WriteBuffer(deferral);
+        lockDeferral = new LockDeferral(xid, this::endDeferral);
         // A local transaction has no other participant that could release locks early.
-        if (!isLocal && deferral != WriteBuffer.Deferral.NONE
-                && (adapter == null || !adapter.tryDeferLocks(xid, this::endDeferral))) {
-            buffer.disableDeferral();
-        }
+        buffer = new WriteBuffer(isLocal ? WriteBuffer.Deferral.ALL : chooseDeferral());
         TransactionAttempt.observeBranch(this);
     }
 
-    public Branch(Store store, FleetBranch parent, XalogXid initialXid, boolean mayDeferLocks) {
+    public Branch(Store store, FleetBranch parent, XalogXid initialXid, LockDeferral lockDeferral) {
         super(parent);
         this.store = store;
         this.parent = parent;
         this.initialXid = initialXid;
         siblingGroup = null;
-        buffer = new WriteBuffer(mayDeferLocks ? chooseDeferral() : WriteBuffer.Deferral.NONE);
+        this.lockDeferral = lockDeferral;
+        buffer = new WriteBuffer(chooseDeferral());
     }
 
     /** Retries repeats the work whether a lock conflict surfaces at a write or at the commit. */
     private WriteBuffer.Deferral chooseDeferral() {
-        return store.usesDeferredLocking() ? WriteBuffer.Deferral.ALL
+        WriteBuffer.Deferral deferral = store.usesDeferredLocking() ? WriteBuffer.Deferral.ALL
                 : usesRetries() ? WriteBuffer.Deferral.UNCONDITIONAL_WRITES : WriteBuffer.Deferral.NONE;
+        return deferral == WriteBuffer.Deferral.NONE || lockDeferral.tryStartDeferral() ? deferral
+                : WriteBuffer.Deferral.NONE;
     }
 
     /** Takes the branches' execution locks in one order, so that two callers cannot deadlock. */
@@ -219,6 +220,7 @@ public final class Branch extends XaBranch {
 
     /** Sends the operations that have no locks yet, and sends later ones at once. It is part of a commit. */
     void endDeferral() {
+        lockDeferral.endDeferral();
         callWithLock(() -> disableDeferral()
                 ? runOperations(() -> startExecute(List.of()).ignoreInterruption().getResponse()) : null);
     }
@@ -298,6 +300,18 @@ public final class Branch extends XaBranch {
         isRolledBack = true;
     }
 
+    /** Returns null unless the node has reported one, for an operation or in a vote that nobody has read yet. */
+    ConditionFailedException findFailedCondition() {
+        try {
+            if (earlyVote != null && earlyVote.getCall().hasFailedCondition()) {
+                earlyVote.getCall().getResponse();
+            }
+        } catch (ConditionFailedException condition) {
+            return condition;
+        }
+        return hasFailed() && getFailure() instanceof ConditionFailedException condition ? condition : null;
+    }
+
     /** An operator may have committed the branch before its rollback. */
     public void recordRollbackFailure(XalogException exception) {
         if (Failures.isDecidedAs(exception, BranchState.BRANCH_STATE_COMMITTED)) {
@@ -310,9 +324,15 @@ public final class Branch extends XaBranch {
     }
 
     public void submit(Supplier<List<Operation>> supplier) {
+        submit(supplier, false);
+    }
+
+    /** With isWithVote, conditions are buffered too, if the manager permits it. */
+    public void submit(Supplier<List<Operation>> supplier, boolean isWithVote) {
         callWithLock(() -> runOperations(() -> {
             List<Operation> operations = supplier.get();
-            return buffer.tryAppend(operations) ? null : startExecute(operations).getResponse();
+            boolean defersAll = isWithVote && lockDeferral.tryStartDeferral();
+            return buffer.tryAppend(operations, defersAll) ? null : startExecute(operations).getResponse();
         }));
     }
 

@@ -12,7 +12,6 @@ import io.xalog.client.internal.commit.TransactionIds.TransactionId;
 import io.xalog.client.internal.retry.TransactionAttempt;
 import io.xalog.client.internal.transport.MultiplexStream;
 import io.xalog.client.internal.transport.StoreStub;
-import io.xalog.client.internal.xa.ManagerAdapter;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
@@ -37,12 +36,12 @@ public final class FleetBranch extends XaBranch {
     private static final Map<XalogXid, FleetBranch> REGISTERED = new ConcurrentHashMap<>();
 
     private final FleetCoordinator fleet;
+    private final LockDeferral lockDeferral;
     // The fields below are written under the monitor, which is never held during a request.
     /** In the order of first use. The lists are never modified. */
     private volatile List<Branch> branches = List.of();
     private volatile boolean isCompleting;
     private volatile OneSyncCommit oneSyncCommit;
-    private boolean mayDeferLocks;
     /** The fleet's close waits for this branch. */
     private boolean isCounted;
     /** These are set before the first branch is added. */
@@ -54,21 +53,13 @@ public final class FleetBranch extends XaBranch {
     private FleetBranch(FleetCoordinator fleet, XalogXid xid, Duration timeout) {
         super(xid, timeout);
         this.fleet = fleet;
+        lockDeferral = new LockDeferral(xid, this::endDeferral);
     }
 
     /** Returns null if the XID is in use. */
     public static FleetBranch tryRegisterBranch(FleetCoordinator fleet, XalogXid xid, Duration timeout) {
         FleetBranch branch = new FleetBranch(fleet, xid, timeout);
-        if (REGISTERED.putIfAbsent(xid, branch) != null) {
-            return null;
-        }
-        ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
-        if (adapter != null && (branch.usesRetries() || fleet.usesDeferredLocking())) {
-            synchronized (branch) {
-                branch.mayDeferLocks = adapter.tryDeferLocks(xid, branch::endDeferral);
-            }
-        }
-        return branch;
+        return REGISTERED.putIfAbsent(xid, branch) == null ? branch : null;
     }
 
     public static FleetBranch findBranch(XalogXid xid) {
@@ -124,7 +115,7 @@ public final class FleetBranch extends XaBranch {
             idTime = LogicalClock.advanceTime();
             orderedXid = id.createUniqueXid();
         }
-        branch = new Branch(store, this, orderedXid, mayDeferLocks);
+        branch = new Branch(store, this, orderedXid, lockDeferral);
         if (!BranchTable.addBranch(branch)) {
             markRollbackOnly(new IllegalStateException("XID " + getXid() + " is already started on " + store));
             checkCanCommit();
@@ -139,7 +130,7 @@ public final class FleetBranch extends XaBranch {
     private void endDeferral() {
         List<Branch> current;
         synchronized (this) {
-            mayDeferLocks = false;
+            lockDeferral.endDeferral();
             current = branches;
         }
         if (!usesRetries()) {

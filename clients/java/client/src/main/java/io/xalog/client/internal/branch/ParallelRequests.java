@@ -94,10 +94,11 @@ public final class ParallelRequests {
         return hasUnsentRequest || !failures.isEmpty() && failures.stream().anyMatch(Failures::excludesVote);
     }
 
-    /** Returns the requests in the order of their branches, or throws the first failure. */
+    /** Returns the requests in the order of their branches, or throws the failure that a retry cannot avoid. */
     public List<Branch.Request> getAnsweredRequests() {
         if (!failures.isEmpty()) {
-            throw failures.get(0);
+            throw failures.stream().reduce((first, later) -> Failures.hidesCondition(first, later) ? later : first)
+                    .orElseThrow();
         }
         return List.of(requests);
     }

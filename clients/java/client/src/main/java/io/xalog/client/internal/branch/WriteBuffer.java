@@ -33,8 +33,8 @@ final class WriteBuffer {
         this.deferral = deferral;
     }
 
-    /** Returns false, and keeps none of the operations, if they have to be sent now. */
-    boolean tryAppend(List<Operation> newOperations) {
+    /** Returns false, and keeps none of the operations, if they have to be sent now. defersAll overrides deferral. */
+    boolean tryAppend(List<Operation> newOperations, boolean defersAll) {
         long newByteCount = byteCount;
         boolean needsLocks = false;
         for (Operation operation : newOperations) {
@@ -44,7 +44,7 @@ final class WriteBuffer {
         }
         boolean isFull = newByteCount > MAX_BYTE_COUNT
                 || operations.size() + newOperations.size() > MAX_OPERATION_COUNT;
-        if (isFull || needsLocks && !canDeferLocks(newOperations)) {
+        if (isFull || needsLocks && !defersAll && !canDeferLocks(newOperations)) {
             return false;
         }
         operations.addAll(newOperations);

@@ -1,5 +1,6 @@
 package io.xalog.client.internal.branch;
 
+import io.xalog.client.ConditionFailedException;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogXid;
@@ -83,7 +84,7 @@ public abstract sealed class XaBranch permits Branch, FleetBranch {
         return failure.get() != null;
     }
 
-    /** Returns the first reason why the branch is rollback-only, or null. */
+    /** Returns the first reason why the branch is rollback-only, or null. A failed condition replaces a conflict. */
     public final synchronized RuntimeException getFailure() {
         if (!hasFailed() && !isCompleting() && getRemainingMillis() <= 0) {
             String message = "XID " + xid + " exceeded its timeout of " + timeout.toMillis() + " ms";
@@ -98,6 +99,24 @@ public abstract sealed class XaBranch permits Branch, FleetBranch {
             RuntimeException reason = cause instanceof RuntimeException exception ? exception
                     : new IllegalStateException("an operation failed with " + cause, cause);
             failure.compareAndSet(null, new Failure(reason, false));
+        }
+        Failure first = failure.get();
+        if (Failures.hidesCondition(first.reason(), cause) && !first.isTimeout()) {
+            failure.compareAndSet(first, new Failure((RuntimeException) cause, false));
+        }
+    }
+
+    /**
+     * Adopts a failed condition that another store has reported for the transaction, because the manager passes on only
+     * one failure. It awaits no response: one that follows the loss of this branch's locks may not be serializable.
+     */
+    public final void adoptFailedCondition() {
+        for (Branch sibling : BranchTable.listBranches(xid)) {
+            ConditionFailedException condition = sibling.findFailedCondition();
+            if (condition != null) {
+                reportToAttempt(condition);
+                markRollbackOnly(condition);
+            }
         }
     }
 

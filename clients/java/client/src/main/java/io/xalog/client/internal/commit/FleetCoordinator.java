@@ -29,7 +29,6 @@ public final class FleetCoordinator {
     private final Set<Store> storeSet;
     private final Duration branchTimeout;
     private final Duration requestTimeout;
-    private final boolean usesDeferredLocking;
     private final TransactionIds transactionIds = new TransactionIds(System::currentTimeMillis);
     private final OutcomeReleaser releaser = new OutcomeReleaser();
     private final SeriesOwnership seriesOwnership;
@@ -53,7 +52,6 @@ public final class FleetCoordinator {
                 stores.stream().map(Store::getBranchTimeout).max(Comparator.naturalOrder()).orElseThrow();
         requestTimeout = stores.stream().map(store -> store.getStub().getRequestTimeout())
                 .max(Comparator.naturalOrder()).orElseThrow();
-        usesDeferredLocking = stores.stream().anyMatch(Store::usesDeferredLocking);
         seriesOwnership = new SeriesOwnership(this.stores, transactionIds);
         resolver = new OneSyncResolver(this.stores);
         scanThread = DaemonThreads.createThread(
@@ -142,10 +140,6 @@ public final class FleetCoordinator {
 
     Duration getRequestTimeout() {
         return requestTimeout;
-    }
-
-    public boolean usesDeferredLocking() {
-        return usesDeferredLocking;
     }
 
     public TransactionIds getTransactionIds() {

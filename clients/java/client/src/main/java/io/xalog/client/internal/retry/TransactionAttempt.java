@@ -52,6 +52,7 @@ public final class TransactionAttempt {
     /** See {@link Retries#addStateCheck}. */
     private volatile boolean hasEarlierState;
     private XalogException failure;
+    private boolean hasRetryableFailure;
     /** The global ID of the transaction that got failure, or null. */
     private ByteString failedGlobalId;
 
@@ -121,8 +122,12 @@ public final class TransactionAttempt {
         return pendingTaskCount.get() == 0 && findRetryableFailure(workFailure) != null;
     }
 
-    /** Adds a suppressed exception to workFailure if the attempt's tasks may be the reason that it is not retried. */
+    /** Adds a suppressed exception to workFailure if a failed condition or a task may have prevented its retry. */
     public synchronized void addOmissionReason(Exception workFailure) {
+        if (failure instanceof ConditionFailedException && ConditionFailedException.findCause(workFailure).isEmpty()
+                && hasRetryableFailure) {
+            workFailure.addSuppressed(failure);
+        }
         if (!hasTasks || failure == null || !failure.isRetryable()) {
             return;
         }
@@ -207,6 +212,7 @@ public final class TransactionAttempt {
      */
     public synchronized void recordFailure(XalogException exception, XalogXid xid) {
         ByteString globalId = xid == null ? null : xid.message().getGlobalTransactionId();
+        hasRetryableFailure |= exception.isRetryable();
         boolean replacesFailure = failure == null || failure.isRetryable() && !exception.isRetryable();
         if (failure instanceof ConditionFailedException && globalId != null) {
             replacesFailure = !globalId.equals(failedGlobalId)

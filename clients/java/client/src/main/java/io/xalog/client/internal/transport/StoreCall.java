@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.xalog.client.XalogException;
 import io.xalog.client.internal.Failures;
 import io.xalog.v1.Completion;
+import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import java.time.Duration;
@@ -119,6 +120,12 @@ public final class StoreCall {
         return stream;
     }
 
+    /** Does not wait. */
+    public boolean hasFailedCondition() {
+        return result.isDone() && !result.isCompletedExceptionally()
+                && result.join().getError().getCode() == ErrorCode.ERROR_CODE_CONDITION_FAILED;
+    }
+
     /** Waits for the response, and throws its error. */
     public MultiplexResponse getResponse() {
         if (!result.isDone()) {
@@ -131,7 +138,9 @@ public final class StoreCall {
             throw connection.convertFailure(exception.getCause(), findStream() != null);
         }
         if (response.hasError()) {
-            throw connection.convertError(response.getError(), true, null);
+            throw connection.convertRefusal(response.getError(),
+                    request.hasRead() ? request.getRead().getOperationsList()
+                            : request.getExecute().getOperationsList());
         }
         return response;
     }

@@ -1,11 +1,16 @@
 package io.xalog.client.internal.transport;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.InternalAccess;
 import io.xalog.client.XalogException;
 import io.xalog.client.internal.DaemonThreads;
 import io.xalog.client.internal.Failures;
+import io.xalog.client.internal.Store;
 import io.xalog.v1.Error;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.Operation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -172,11 +177,19 @@ public final class StoreConnection {
     public XalogException convertFailure(Throwable failure, boolean wasSent) {
         XalogException source = failure instanceof XalogException exception ? exception
                 : Failures.createUnavailable(Failures.describeFailure(failure), wasSent, failure);
-        return convertError(source.getError(), wasSent, source.getCause());
+        return Failures.createException(addEndpoint(source.getError()), wasSent, source.getCause());
     }
 
-    XalogException convertError(Error error, boolean wasSent, Throwable cause) {
-        Error located = error.toBuilder().setMessage("node " + endpoint + ": " + error.getMessage()).build();
-        return Failures.createException(located, wasSent, cause);
+    /** For the node's error in the response to a request with those operations. */
+    XalogException convertRefusal(Error error, List<Operation> operations) {
+        if (error.getCode() != ErrorCode.ERROR_CODE_CONDITION_FAILED) {
+            return Failures.createException(addEndpoint(error), true, null);
+        }
+        return InternalAccess.createFailedCondition(
+                addEndpoint(error), Store.formatStoreId(getKnownStoreId()), operations.get(error.getOperationIndex()));
+    }
+
+    private Error addEndpoint(Error error) {
+        return error.toBuilder().setMessage("node " + endpoint + ": " + error.getMessage()).build();
     }
 }

@@ -18,20 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 
 /** The stores of one run: those of --endpoints, or else servers that it starts on this machine. */
 final class Deployment {
     interface StoreTask {
         void run(int nodeIndex, Store store) throws Exception;
-    }
-
-    private interface IndexTask {
-        void run(int index) throws Exception;
     }
 
     private final Settings settings;
@@ -80,7 +71,7 @@ final class Deployment {
     /** After the preload, because copying PostgreSQL's files is faster than replaying their WAL. */
     void addStandbys() throws Exception {
         if (settings.usesGroups) {
-            runInParallel(postgresPrimaries.size(),
+            ParallelTasks.runTasks(postgresPrimaries.size(),
                     index -> PostgresStore.addStandbys(postgresPrimaries.get(index), getNodeDirectory(index)));
             trackNewServers(0);
         }
@@ -103,7 +94,7 @@ final class Deployment {
             limit.setLimit(Long.MAX_VALUE);
         }
         if (settings.serverMemoryMebibytes > 0 && settings.isXalog()) {
-            runInParallel(settings.nodeCount, index -> readLargeFiles(settings.usesGroups
+            ParallelTasks.runTasks(settings.nodeCount, index -> readLargeFiles(settings.usesGroups
                     ? groups.get(index).waitForLeader().getDataDirectory() : getNodeDirectory(index), "bs=1M"));
         }
     }
@@ -171,7 +162,7 @@ final class Deployment {
     }
 
     void runOnStores(StoreTask task) throws Exception {
-        runInParallel(addresses.size(), nodeIndex -> {
+        ParallelTasks.runTasks(addresses.size(), nodeIndex -> {
             Store store = settings.openStore(addresses.get(nodeIndex), certificates);
             try {
                 task.run(nodeIndex, store);
@@ -179,21 +170,6 @@ final class Deployment {
                 store.close();
             }
         });
-    }
-
-    private static void runInParallel(int taskCount, IndexTask task) throws Exception {
-        List<Callable<Void>> calls = IntStream.range(0, taskCount).<Callable<Void>>mapToObj(index -> () -> {
-            task.run(index);
-            return null;
-        }).toList();
-        ExecutorService executor = Executors.newCachedThreadPool();
-        try {
-            for (Future<Void> result : executor.invokeAll(calls)) {
-                result.get();
-            }
-        } finally {
-            executor.shutdown();
-        }
     }
 
     /** The segments that the xalog stores on this machine have cleaned since their leaders' start. */

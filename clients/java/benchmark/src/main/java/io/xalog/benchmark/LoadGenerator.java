@@ -206,7 +206,7 @@ final class LoadGenerator {
             if (startNanos >= measurementStartNanos && startNanos - durationNanos < measurementStartNanos) {
                 totals.timeline.recordScheduledBooking(
                         (int) TimeUnit.NANOSECONDS.toSeconds(startNanos - measurementStartNanos),
-                        booking.stream().anyMatch(work -> work.firstAccount() < HOT_ROW_COUNT),
+                        hasHotRow(booking),
                         TimeUnit.NANOSECONDS.toMicros(Math.max(readClockNanos() - startNanos, minLatencyNanos)));
             }
         }
@@ -223,8 +223,23 @@ final class LoadGenerator {
         return startNanos - burstWorkNanos + burstWorkNanos / settings.burstFactor;
     }
 
+    private static boolean hasHotRow(List<BranchWork> booking) {
+        return booking.stream().anyMatch(work -> work.firstAccount() < HOT_ROW_COUNT);
+    }
+
     /** Returns whether it committed. */
     private boolean runBooking(BookingRunner runner, List<BranchWork> booking, long startNanos) {
+        TimeShares.Trace trace = new TimeShares.Trace(startNanos, readClockNanos());
+        boolean isCommitted = runAttempts(runner, booking, startNanos, trace);
+        if (startNanos >= measurementStartNanos) {
+            (hasHotRow(booking) ? totals.hotTimes : totals.coldTimes)
+                    .recordBooking(trace, readClockNanos(), isCommitted);
+        }
+        return isCommitted;
+    }
+
+    private boolean runAttempts(
+            BookingRunner runner, List<BranchWork> booking, long startNanos, TimeShares.Trace trace) {
         BranchWork lastWork = booking.get(booking.size() - 1);
         Duration timeout = BOOKING_TIMEOUT;
         if (settings.deadlineMillis > 0) {
@@ -235,7 +250,7 @@ final class LoadGenerator {
             }
         }
         try {
-            Retries.runTransaction(timeout, () -> runAttempt(runner, booking));
+            Retries.runTransaction(timeout, () -> runAttempt(runner, booking, trace));
         } catch (Exception exception) {
             if (exception instanceof RollbackException || exception instanceof XalogException failure
                     && failure.getCode() == ErrorCode.ERROR_CODE_OVERLOADED) {
@@ -284,13 +299,18 @@ final class LoadGenerator {
         return booking;
     }
 
-    private void runAttempt(BookingRunner runner, List<BranchWork> booking) throws Exception {
+    private void runAttempt(BookingRunner runner, List<BranchWork> booking, TimeShares.Trace trace) throws Exception {
         totals.attemptCount.increment();
-        manager.begin();
-        if (!runner.runBranches(manager.getTransaction(), booking)) {
-            manager.rollback();
-            throw new RollbackException("a store refused booking " + booking.get(0).bookingId());
+        long startNanos = readClockNanos();
+        try {
+            manager.begin();
+            if (!runner.runBranches(manager.getTransaction(), booking)) {
+                manager.rollback();
+                throw new RollbackException("a store refused booking " + booking.get(0).bookingId());
+            }
+            manager.commit();
+        } finally {
+            trace.recordAttempt(startNanos, readClockNanos());
         }
-        manager.commit();
     }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** What one generator, or the sum of several, has observed. Thread-safe. {@link Results} explains the fields. */
@@ -19,6 +20,8 @@ final class LoadTotals {
     private static final int MAX_ABORT_REASON_COUNT = 3;
 
     final Timeline timeline;
+    final TimeShares coldTimes = new TimeShares();
+    final TimeShares hotTimes = new TimeShares();
     final LongAdder commitCount = new LongAdder();
     final LongAdder commitHash = new LongAdder();
     final LongAdder abortCount = new LongAdder();
@@ -44,8 +47,10 @@ final class LoadTotals {
     }
 
     private List<LongAdder> listCounters() {
-        return List.of(commitCount, commitHash, abortCount, missedCount, measuredSlotCount, attemptCount, cpuMicros,
-                jvmCpuMicros, cleanedSegmentCount, compilationMillis, collectionCount, collectionMillis);
+        Stream<LongAdder> counters = Stream.of(commitCount, commitHash, abortCount, missedCount, measuredSlotCount,
+                attemptCount, cpuMicros, jvmCpuMicros, cleanedSegmentCount, compilationMillis, collectionCount,
+                collectionMillis);
+        return Stream.concat(counters, Stream.of(coldTimes, hotTimes).flatMap(TimeShares::listCounters)).toList();
     }
 
     /** A thread's bookings have consecutive IDs, from this one. */
@@ -83,9 +88,11 @@ final class LoadTotals {
         abortReasons.offer("aborted " + time + ": " + cause.getMessage());
     }
 
-    /** Returns one line for the JVMs, and one for each recorded abort. */
+    /** Returns lines for the bookings' times, the JVMs, and each recorded abort. */
     String formatDetails() {
-        return "compilation=" + compilationMillis + "ms collections=" + collectionCount + " collection_time="
+        return timeline.formatMedians() + "\nbookings without a hot row: " + coldTimes.formatLine()
+                + "\nbookings with one: " + hotTimes.formatLine()
+                + "\ncompilation=" + compilationMillis + "ms collections=" + collectionCount + " collection_time="
                 + collectionMillis + "ms\n" + abortReasons.stream().map(reason -> reason + "\n").collect(joining());
     }
 

@@ -15,8 +15,10 @@ import org.HdrHistogram.Histogram;
 /** When the bookings of the measurement committed, which shows the effect of a fault. Thread-safe. */
 final class Timeline {
     private static final int MILLIS_PER_SECOND = 1000;
+    /** Finer intervals would take 1.5 MB in each machine's result for 100 stores. */
+    private static final int INTERVAL_MILLIS = 10;
 
-    /** For each store, the milliseconds in which a booking that used it committed. */
+    /** For each store, the intervals in which a booking that used it committed. */
     private final List<BitSet> commitTimes;
     /** For each second. */
     private final List<Histogram> latencyMicros;
@@ -36,7 +38,8 @@ final class Timeline {
         if (elapsedMillis >= 0 && elapsedMillis < getDurationMillis()) {
             latencyMicros.get((int) elapsedMillis / MILLIS_PER_SECOND).recordValue(micros);
             for (int branchIndex = 0; branchIndex < NodeList.getLength(nodeList); branchIndex++) {
-                commitTimes.get(NodeList.getNodeIndex(nodeList, branchIndex)).set((int) elapsedMillis);
+                commitTimes.get(NodeList.getNodeIndex(nodeList, branchIndex))
+                        .set((int) elapsedMillis / INTERVAL_MILLIS);
             }
         }
     }
@@ -95,7 +98,7 @@ final class Timeline {
         int longestGap = 0;
         for (BitSet times : commitTimes) {
             int previousTime = 0;
-            for (int time : times.stream().toArray()) {
+            for (int time : times.stream().map(interval -> interval * INTERVAL_MILLIS).toArray()) {
                 longestGap = Math.max(longestGap, time - previousTime);
                 previousTime = time;
             }
@@ -108,7 +111,15 @@ final class Timeline {
     synchronized String formatSeconds() {
         return "bookings in each second: " + joinSeconds(second -> Long.toString(second.getTotalCount()))
                 + "\np99 in each second, ms: "
-                + joinSeconds(second -> String.format(Locale.ROOT, "%.1f", second.getValueAtPercentile(99) / 1e3));
+                + joinSeconds(second -> formatMillis(second, 99));
+    }
+
+    synchronized String formatMedians() {
+        return "p50 in each second, ms: " + joinSeconds(second -> formatMillis(second, 50));
+    }
+
+    private static String formatMillis(Histogram micros, double percentile) {
+        return String.format(Locale.ROOT, "%.1f", micros.getValueAtPercentile(percentile) / 1e3);
     }
 
     private String joinSeconds(Function<Histogram, String> format) {

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import javax.transaction.xa.XAResource;
 
 final class XalogStore implements Store {
@@ -52,9 +51,9 @@ final class XalogStore implements Store {
     }
 
     @Override
-    public void insertRows(Iterable<KeyValueReader.Row> rows) {
+    public void insertRows(Iterable<KeyValueReader.Row> rows) throws Exception {
         Iterator<KeyValueReader.Row> iterator = rows.iterator();
-        IntStream.range(0, INSERT_CONCURRENCY).parallel().forEach(index -> {
+        ParallelTasks.runTasks(INSERT_CONCURRENCY, index -> {
             for (Operation[] batch = takeBatch(iterator); batch.length > 0; batch = takeBatch(iterator)) {
                 writeBatch(batch);
             }
@@ -84,9 +83,9 @@ final class XalogStore implements Store {
     }
 
     @Override
-    public void scanRows(BiConsumer<byte[], byte[]> visitor) {
-        IntStream.range(0, SCAN_CONCURRENCY).parallel()
-                .forEach(index -> scanRange(getRangeBound(index), getRangeBound(index + 1), visitor));
+    public void scanRows(BiConsumer<byte[], byte[]> visitor) throws Exception {
+        ParallelTasks.runTasks(SCAN_CONCURRENCY,
+                index -> scanRange(getRangeBound(index), getRangeBound(index + 1), visitor));
     }
 
     /** The empty key is no bound. */

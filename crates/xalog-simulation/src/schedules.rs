@@ -3,15 +3,38 @@
 
 mod log_damage;
 
+use std::{path::Path, sync::Mutex};
+
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use xalog_platform::simulated_disk::{Fault, FaultEffect, IoKind};
+use xalog_engine::offline::OfflineStore;
+use xalog_platform::{
+    simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
+    simulated_scheduler::{SimulatedScheduler, build_runtime},
+};
 
-use crate::{inspection::LogContents, plan::Plan, world::World};
+use crate::{
+    inspection::LogContents,
+    plan::Plan,
+    world::{DATA_DIRECTORY, World},
+};
 
 const RANDOM_PROCESS_COUNT: usize = 12;
 /// A copy of the disk gets damaged index tables after this many processes, and another a damaged log.
 const INDEX_DAMAGE_INTERVAL: usize = 4;
+
+/// Does what `xalog verify` does, which must find no fault in what a crash leaves. Returns whether it had an index.
+fn verify_offline(disk: &SimulatedDisk) -> Result<bool> {
+    let runtime = build_runtime();
+    let _context = runtime.enter();
+    let (environment, faults) =
+        (SimulatedScheduler::new(0).create_environment(&disk.fork(0)), Mutex::new(Vec::new()));
+    let store = OfflineStore::open(&environment, Path::new(DATA_DIRECTORY))?;
+    let verification = store.verify(1, &|_| {}, &|fault| faults.lock().unwrap().push(fault))?;
+    let faults = faults.into_inner()?;
+    ensure!(faults.is_empty(), "verify has found {faults:?}");
+    Ok(verification.live_value_count.is_some())
+}
 
 impl World {
     /// The process is already dead. This decides whether the page cache is lost with it.
@@ -46,6 +69,7 @@ impl World {
                 process.check_state(workload, || random.random_bool(0.7)).await
             })
             .context("after a rebuild")?;
+        self.coverage.add_count("process", "indexes verified offline", verify_offline(&self.disk)?.into());
         let log_contents = LogContents::read_from(&self.disk)?;
         log_contents.count_changes(&self.log_contents, &mut self.coverage);
         self.log_contents = log_contents;

@@ -9,11 +9,13 @@ use xalog_proto::{GetStoreInfoRequest, GetStoreInfoResponse, Session};
 
 use crate::{
     StoreKey,
-    decision_log::{Record, StoreRecord},
-    endpoint::{ConfiguredEndpoint, list_endpoints},
     recovery::RecoveryWorker,
-    shared::CoordinatorState,
-    store::{Store, build_client_options},
+    state::{
+        CoordinatorState,
+        decision_log::{Record, StoreRecord},
+        endpoint::{ConfiguredEndpoint, list_endpoints},
+        store::{Store, build_client_options},
+    },
     tuning::{MAX_PROBE_BACKOFF, MIN_PROBE_BACKOFF},
 };
 

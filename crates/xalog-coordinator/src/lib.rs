@@ -18,28 +18,34 @@
 //! # }
 //! ```
 
-mod branch_handle;
-mod decision_log;
+// Each layer imports only from those above it, and from earlier modules of its own:
+//
+// 1. Rules without state: `tuning`, `id`, `participant_states`, `messages`, `error`, `one_sync`.
+// 2. Queues and windows: `scheduling`, `options`.
+// 3. Shared state and its handle: `state`, `coordinator`.
+// 4. Transactions without a caller: `recovery`.
+// 5. Transactions with a caller: `protocol`, `retry`.
+// 6. Background tasks, and their start: `discovery`, `maintenance`, `stream_checks`, `lifecycle`.
+
+mod coordinator;
 mod discovery;
-mod endpoint;
-mod epochs;
 mod error;
 mod id;
 mod lifecycle;
 mod maintenance;
 mod messages;
+pub mod one_sync;
 mod options;
 mod participant_states;
-mod pins;
 mod protocol;
 mod recovery;
 mod retry;
 mod scheduling;
-mod shared;
-mod store;
-mod table;
+mod state;
+mod stream_checks;
 mod tuning;
 
+pub use coordinator::Coordinator;
 pub use error::{OpenError, OutcomeConflict, TransactionError};
 pub use id::{CoordinatorId, FORMAT_ID, ONE_SYNC_FORMAT_IDS, ParseIdError, StoreKey};
 pub use messages::build_decision_request;
@@ -48,14 +54,13 @@ pub use participant_states::Decision;
 pub use protocol::{
     branches::{Branch, BranchResults, LockPolicy},
     decision::{DecidedTransaction, Delivery, PreparedTransaction},
-    one_sync,
     transaction::Transaction,
 };
 pub use recovery::{
     assessment,
-    report::{RecoveryReport, UnreachableNode, UnresolvedTransaction},
+    report::{RecoveryReport, UnreachableNode},
     resolver,
 };
 pub use retry::Retried;
 pub use scheduling::key_queue::KeyQueues;
-pub use shared::Coordinator;
+pub use state::recovery_results::UnresolvedTransaction;

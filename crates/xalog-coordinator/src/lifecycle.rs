@@ -16,24 +16,25 @@ use xalog_platform::Environment;
 use xalog_proto::HistoryPoint;
 
 use crate::{
-    CoordinatorId, CoordinatorOptions, OpenError, StoreKey, TransactionError,
-    decision_log::{LoggedState, Record, create_compatible_log, open_log, replay_log},
+    Coordinator, CoordinatorId, CoordinatorOptions, OpenError, StoreKey, TransactionError,
+    coordinator::Owner,
     discovery::run_endpoint,
-    endpoint::{ConfiguredEndpoint, list_endpoints},
-    epochs::EpochHistory,
     id::{TransactionId, choose_epoch},
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
-    pins::shares_address,
     protocol::one_sync_commit::run_takeover,
-    recovery::{
-        release::run_release_timer,
-        resolution::{ResolutionTask, run_resolutions},
-        results::RecoveryResults,
+    recovery::{release::run_release_timer, resolution::run_resolutions},
+    state::{
+        CoordinatorState,
+        decision_log::{LoggedState, Record, create_compatible_log, open_log, replay_log},
+        endpoint::{ConfiguredEndpoint, list_endpoints},
+        epochs::EpochHistory,
+        pins::shares_address,
+        recovery_results::RecoveryResults,
+        resolution_task::ResolutionTask,
+        store::{Store, StoreSet, build_client_options},
+        table::TransactionTable,
     },
-    scheduling::stream_checks::run_stream_checks,
-    shared::{Coordinator, CoordinatorState, Owner},
-    store::{Store, StoreSet, build_client_options},
-    table::TransactionTable,
+    stream_checks::run_stream_checks,
 };
 
 fn validate_endpoints(

@@ -6,10 +6,12 @@ use xalog_log::{LogError, SegmentId};
 
 use crate::{
     StoreKey,
-    decision_log::{Point, Record},
-    recovery::finished_ids::FinishedIds,
-    shared::CoordinatorState,
-    table::Phase,
+    state::{
+        CoordinatorState,
+        decision_log::{Point, Record},
+        finished_ids::FinishedIds,
+        table::Phase,
+    },
     tuning::DELIVERY_RECORD_INTERVAL,
 };
 

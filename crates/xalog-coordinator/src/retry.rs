@@ -6,7 +6,7 @@ use tokio::time::{sleep, timeout};
 use xalog_client::{Attempt, CommitRecord};
 
 use crate::{
-    Coordinator, Transaction, TransactionError, scheduling::flow_control::FailurePolicy,
+    Coordinator, Transaction, TransactionError, protocol::flow_control::FailurePolicy,
     tuning::MAX_OUTAGE_WAIT,
 };
 

@@ -16,16 +16,18 @@ use xalog_proto::{
 
 use crate::{
     Coordinator, Decision, TransactionError,
-    branch_handle::{BranchHandle, BranchStatus},
     error::COMMITTED_XID_PREFIX,
     id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_participant_list},
     messages::{
         build_conditional_commit, build_decision_request, create_unexpected_response_error, send_probe,
     },
     one_sync::excludes_vote,
-    protocol::key_order::KeyOrder,
-    scheduling::flow_control::FlowControl,
-    store::{Store, Stream},
+    protocol::{
+        branch_handle::{BranchHandle, BranchStatus},
+        flow_control::FlowControl,
+        key_order::KeyOrder,
+    },
+    state::store::{Store, Stream},
 };
 
 /// The operations of one transaction on one node.

@@ -11,12 +11,16 @@ use xalog_proto::Xid;
 
 use crate::{
     Decision, TransactionError,
-    branch_handle::{BranchHandle, BranchStatus},
-    decision_log::Record,
     messages::{Acknowledgement, build_decision_request},
-    protocol::branches::BranchSet,
-    recovery::resolution::ResolutionTask,
-    table::{Participant, Phase, Progress},
+    protocol::{
+        branch_handle::{BranchHandle, BranchStatus},
+        branches::BranchSet,
+    },
+    state::{
+        decision_log::Record,
+        resolution_task::ResolutionTask,
+        table::{Participant, Phase, Progress},
+    },
     tuning::OUTCOME_QUERY_INTERVAL,
 };
 

@@ -15,13 +15,14 @@ use xalog_proto::{ErrorCode, Request, Xid};
 
 use crate::{
     Decision, StoreKey, TransactionError,
-    branch_handle::BranchStatus,
     id::MAX_VOTER_COUNT,
     one_sync::{OneSyncTransaction, ResponseResult, Transport, Voter},
-    protocol::branches::{Branch, BranchSet},
-    recovery::resolution::ResolutionTask,
+    protocol::{
+        branch_handle::BranchStatus,
+        branches::{Branch, BranchSet},
+    },
     resolver::run_resolver,
-    shared::CoordinatorState,
+    state::{CoordinatorState, resolution_task::ResolutionTask},
 };
 
 impl Transport for CoordinatorState {

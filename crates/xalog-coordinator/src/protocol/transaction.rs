@@ -9,14 +9,14 @@ use xalog_proto::{BranchState, Completion, Operation, OperationResult, Xid};
 use crate::{
     Branch, BranchResults, Coordinator, CoordinatorId, DecidedTransaction, Decision, Delivery, LockPolicy,
     PreparedTransaction, TransactionError,
-    branch_handle::BranchStatus,
     id::TransactionId,
     messages::{Acknowledgement, build_decision_request},
     protocol::{
+        branch_handle::BranchStatus,
         branches::{BranchSet, ExecuteOptions, contains_write},
         decision::roll_back_branches,
+        flow_control::{FailurePolicy, FlowControl},
     },
-    scheduling::flow_control::{FailurePolicy, FlowControl},
     tuning::OUTCOME_QUERY_INTERVAL,
 };
 

@@ -14,8 +14,7 @@ use crate::{
     messages::build_conditional_commit,
     one_sync::{ResponseResult, call_store, extract_answer},
     participant_states::{Answer, CommitRule, Evidence, Undecided, weigh_evidence},
-    shared::CoordinatorState,
-    table::Phase,
+    state::{CoordinatorState, table::Phase},
 };
 
 /// No resolver rolls back a one-sync transaction that has every vote.

@@ -4,13 +4,12 @@
 //! one after another, so a scan never lists a branch that the same worker has already resolved.
 
 pub mod assessment;
-pub(crate) mod finished_ids;
 mod logged_commits;
 pub(crate) mod release;
+mod release_check;
 pub(crate) mod report;
 pub(crate) mod resolution;
 pub mod resolver;
-pub(crate) mod results;
 pub(crate) mod scan_order;
 pub(crate) mod separate_votes;
 
@@ -22,14 +21,18 @@ use xalog_proto::{BranchState, ExpectedVote, ForgetRequest, RecoverRequest, Xid}
 
 use crate::{
     Decision,
-    decision_log::Record,
     id::{TransactionId, decode_context},
     messages::{Acknowledgement, add_expected_vote, build_decision_request},
     one_sync::OneSyncTransaction,
-    recovery::{release::ReleasedRanges, report::UnresolvedTransaction, resolution::ResolutionTask},
-    shared::CoordinatorState,
-    store::Store,
-    table::{Entry, Participant, Phase, Progress},
+    recovery::release::ReleasedRanges,
+    state::{
+        CoordinatorState,
+        decision_log::Record,
+        recovery_results::UnresolvedTransaction,
+        resolution_task::ResolutionTask,
+        store::Store,
+        table::{Entry, Participant, Phase, Progress},
+    },
     tuning::{PERIODIC_PAGE_INTERVAL, PERIODIC_PAGE_SIZE, RECOVERY_RETRY_DELAY, SCAN_PAGE_SIZE},
 };
 

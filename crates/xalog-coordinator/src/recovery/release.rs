@@ -19,12 +19,14 @@ use xalog_proto::{ErrorCode, ReleaseOutcomesRequest, ReleaseOutcomesResponse, Se
 
 use crate::{
     StoreKey,
-    epochs::get_epoch_range,
     id::TransactionId,
     recovery::scan_order::ScanOrder,
-    shared::CoordinatorState,
-    store::Store,
-    table::Phase,
+    state::{
+        CoordinatorState,
+        epochs::get_epoch_range,
+        store::{ReleasableRanges, Store},
+        table::Phase,
+    },
     tuning::{
         MAX_EAGER_RANGE_COUNT, MAX_SKIPPED_INTERVAL_COUNT, MIN_RANGE_LENGTH, RECOVERY_POLL_INTERVAL,
         SETTLING_INTERVAL_COUNT,
@@ -43,13 +45,6 @@ fn split_range(range: Range<TransactionId>, excluded_ids: &[TransactionId]) -> V
         start = id.get_successor();
     }
     ranges
-}
-
-/// What one store may release.
-pub(crate) struct ReleasableRanges {
-    ranges: Vec<Range<TransactionId>>,
-    /// The only stream that may send them. Set if they include earlier epochs.
-    stream_number: Option<u64>,
 }
 
 impl Store {

@@ -10,8 +10,10 @@ use tokio::time::{sleep, timeout};
 use xalog_proto::{BranchState, Xid};
 
 use crate::{
-    Coordinator, Decision, OutcomeConflict, StoreKey, id::TransactionId,
-    recovery::release::release_earlier_epochs, shared::CoordinatorState, store::Store, table::Phase,
+    Coordinator, Decision, OutcomeConflict, StoreKey,
+    id::TransactionId,
+    recovery::release::release_earlier_epochs,
+    state::{CoordinatorState, recovery_results::UnresolvedTransaction, store::Store, table::Phase},
     tuning::RECOVERY_POLL_INTERVAL,
 };
 
@@ -37,19 +39,6 @@ impl RecoveryReport {
     pub fn is_complete(&self) -> bool {
         self.unresolved.is_empty() && self.unreachable.is_empty()
     }
-}
-
-#[derive(Clone, Debug)]
-pub struct UnresolvedTransaction {
-    pub xid: Xid,
-    /// `None` while it depends on a participant's answer.
-    pub decision: Option<Decision>,
-    /// The participants that have not responded. Empty for a branch that this process must leave
-    /// alone: its epoch is later than this one, or its `coordinator_context` is malformed.
-    pub pending_stores: Vec<StoreKey>,
-    /// Waiting does not help: `pending_stores`, or else the decision log, have lost the evidence of the
-    /// decision. An operator must decide the branches, and then forget them.
-    pub is_unprovable: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -10,32 +10,15 @@ use crate::{
     Decision, StoreKey,
     id::{TransactionId, decode_participant_list},
     messages::add_expected_vote,
-    one_sync::{OneSyncTransaction, ResponseResult, call_store, extract_answer},
+    one_sync::{ResponseResult, call_store, extract_answer},
     participant_states::{Answer, CommitRule, Evidence, MissingAnswer, Undecided, collect_decision},
-    shared::CoordinatorState,
-    table::{Entry, Participant, Phase, Progress},
+    state::{
+        CoordinatorState,
+        resolution_task::ResolutionTask,
+        table::{Entry, Participant, Phase, Progress},
+    },
     tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
 };
-
-pub(crate) enum ResolutionTask {
-    OneSync(OneSyncTransaction),
-    /// Of an earlier epoch, with its participants.
-    TwoPhase(Vec<StoreKey>),
-    /// Without an acknowledgement in this epoch. Its entry stays in `Phase::Committing`, so that compaction keeps the record.
-    LoggedCommit(Vec<StoreKey>),
-    /// Of a vote that is not the one of its XID's entry.
-    Separate(ExpectedVote, Box<ResolutionTask>),
-}
-
-impl ResolutionTask {
-    pub(super) fn list_stores(&self) -> Vec<StoreKey> {
-        match self {
-            Self::OneSync(transaction) => transaction.list_stores(),
-            Self::TwoPhase(stores) | Self::LoggedCommit(stores) => stores.clone(),
-            Self::Separate(_, resolution) => resolution.list_stores(),
-        }
-    }
-}
 
 /// The participants of a two-phase transaction need not have equal contexts.
 pub(super) fn to_expected_vote(listed_vote: &ExpectedVote) -> ExpectedVote {

@@ -21,7 +21,7 @@ use crate::{
     messages::{create_unexpected_response_error, send_probe},
     one_sync::{OneSyncTransaction, ResponseResult, Transport, Undecided, call_store},
     recovery::resolution::report_unprovable_transaction,
-    store::build_client_options,
+    state::store::build_client_options,
     tuning::{MIN_SCAN_INTERVAL, SCANS_PER_TIMEOUT},
 };
 

@@ -8,17 +8,10 @@
 
 use std::{sync::Arc, time::Instant};
 
-use crate::{shared::CoordinatorState, store::Store};
-
-/// Of one store's complete scans.
-#[derive(Clone, Copy)]
-pub(crate) struct ScanTimes {
-    last_start_time: Instant,
-    /// The stream on which the last scan started.
-    stream_number: u64,
-    /// The end of the first scan on that stream.
-    first_end_time: Instant,
-}
+use crate::state::{
+    CoordinatorState,
+    store::{ScanTimes, Store},
+};
 
 impl Store {
     /// Runs `scan`, which uses the first stream, and records its times if it succeeds.

@@ -17,11 +17,8 @@ use crate::{
     messages::{Acknowledgement, add_expected_vote, build_decision_request},
     one_sync::call_store,
     participant_states::Undecided,
-    recovery::{
-        report::UnresolvedTransaction,
-        resolution::{ResolutionTask, to_expected_vote},
-    },
-    shared::CoordinatorState,
+    recovery::resolution::to_expected_vote,
+    state::{CoordinatorState, recovery_results::UnresolvedTransaction, resolution_task::ResolutionTask},
     tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
 };
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, sleep};
 
-use crate::{shared::CoordinatorState, tuning::STREAM_CHECK_INTERVAL};
+use crate::{state::CoordinatorState, tuning::STREAM_CHECK_INTERVAL};
 
 /// One task checks every stream, so that the cost does not grow with the transactions that wait.
 pub(crate) async fn run_stream_checks(shared: Arc<CoordinatorState>) {

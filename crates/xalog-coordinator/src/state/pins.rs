@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xalog_client::split_endpoint;
 
-use crate::{StoreKey, epochs::EpochHistory};
+use crate::{StoreKey, state::epochs::EpochHistory};
 
 /// A store keeps its pin when its endpoint gains or loses members.
 pub(crate) fn shares_address(left: &str, right: &str) -> bool {

@@ -1,62 +1,14 @@
-//! A coordinator's handle, and the state that its tasks and transactions share.
+//! A coordinator's handle.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::Arc;
 
-use tokio::{sync::mpsc, task::JoinSet};
-use xalog_client::ConcurrencyLimit;
-use xalog_log::{Log, SequenceWaiter};
+use tokio::task::JoinSet;
 use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
 
 use crate::{
-    CoordinatorId, CoordinatorOptions, KeyQueues, TransactionError,
-    decision_log::Record,
-    endpoint::ConfiguredEndpoint,
-    epochs::EpochHistory,
-    id::TransactionId,
-    pins::PinTable,
-    recovery::{resolution::ResolutionTask, results::RecoveryResults},
-    store::{Store, StoreSet},
-    table::TransactionTable,
+    CoordinatorId, TransactionError,
+    state::{CoordinatorState, store::Store},
 };
-
-pub(crate) struct CoordinatorState {
-    pub id: CoordinatorId,
-    pub epochs: EpochHistory,
-    pub pins: parking_lot::Mutex<PinTable>,
-    pub options: CoordinatorOptions,
-    pub log: Log,
-    /// Follows the log's durable position; see [`relay_durable_sequence`].
-    pub durable: SequenceWaiter,
-    pub table: TransactionTable,
-    pub key_queues: Arc<KeyQueues>,
-    pub concurrency_limit: ConcurrencyLimit,
-    pub nodes: Vec<ConfiguredEndpoint>,
-    pub stores: StoreSet,
-    pub recovery_results: RecoveryResults,
-    pub resolution_sender: mpsc::UnboundedSender<(TransactionId, ResolutionTask)>,
-    pub compaction_lock: Arc<tokio::sync::Mutex<()>>,
-    pub has_log_failed: AtomicBool,
-    pub is_closed: AtomicBool,
-}
-
-impl CoordinatorState {
-    pub fn is_closed(&self) -> bool {
-        self.is_closed.load(Ordering::Acquire)
-    }
-
-    /// Whether a commit record would become durable soon.
-    pub fn can_log_commits(&self) -> bool {
-        !self.is_closed() && !self.has_log_failed.load(Ordering::Acquire) && !self.log.is_out_of_space()
-    }
-
-    /// Returns the record's sequence number.
-    pub fn append_record(&self, record: &Record) -> u64 {
-        self.log.append(&record.encode()).sequence
-    }
-}
 
 /// Stops the background tasks when the last handle or transaction is dropped.
 pub(crate) struct Owner {

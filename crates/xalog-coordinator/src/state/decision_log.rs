@@ -16,8 +16,9 @@ use xalog_platform::Environment;
 use xalog_proto::HistoryPoint;
 
 use crate::{
-    CoordinatorId, StoreKey, epochs::EpochHistory, id::TransactionId, pins::PinTable,
-    recovery::finished_ids::FinishedIds, table::Participants,
+    CoordinatorId, StoreKey,
+    id::TransactionId,
+    state::{epochs::EpochHistory, finished_ids::FinishedIds, pins::PinTable, table::Participants},
 };
 
 /// Enough for a commit record with four participants.

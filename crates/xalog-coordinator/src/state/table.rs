@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use xalog_log::RecordBuffer;
 use xalog_proto::ExpectedVote;
 
-use crate::{StoreKey, id::TransactionId, recovery::report::UnresolvedTransaction};
+use crate::{StoreKey, id::TransactionId, state::recovery_results::UnresolvedTransaction};
 
 const SHARD_COUNT: u64 = 64;
 

@@ -7,11 +7,10 @@ use xalog_client::{Attempt, MAX_REQUEST_TIMEOUT};
 
 use crate::{
     TransactionError,
-    branch_handle::{BranchHandle, BranchStatus},
     id::TransactionId,
+    protocol::branch_handle::{BranchHandle, BranchStatus},
     scheduling::key_queue::{KeyReservations, KeyUses},
-    shared::CoordinatorState,
-    store::Stream,
+    state::{CoordinatorState, store::Stream},
     tuning::MAX_HANDSHAKE_WAIT,
 };
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{id::TransactionId, recovery::finished_ids::FinishedIds, tuning::MAX_RECORDED_EPOCH_COUNT};
+use crate::{id::TransactionId, state::finished_ids::FinishedIds, tuning::MAX_RECORDED_EPOCH_COUNT};
 
 pub(crate) fn get_epoch_range(epoch: u64) -> Range<TransactionId> {
     TransactionId { epoch, sequence: 0 }..TransactionId { epoch: epoch + 1, sequence: 0 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::sync::watch;
 
-use crate::store::Store;
+use crate::state::store::Store;
 
 pub(crate) struct ConfiguredEndpoint {
     pub endpoint: String,

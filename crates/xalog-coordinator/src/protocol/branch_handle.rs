@@ -1,6 +1,9 @@
 //! What a running transaction knows about its branch on one node.
 
-use crate::{id::Voter, shared::CoordinatorState, store::Store};
+use crate::{
+    id::Voter,
+    state::{CoordinatorState, store::Store},
+};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum BranchStatus {

@@ -2,6 +2,7 @@
 
 use std::{
     fmt,
+    ops::Range,
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
@@ -17,12 +18,28 @@ use xalog_proto::{GetStoreInfoRequest, Session};
 
 use crate::{
     CoordinatorOptions, StoreKey,
-    decision_log::{Point, StoreRecord},
     id::{TransactionId, Voter},
     messages::send_probe,
-    recovery::{release::ReleasableRanges, scan_order::ScanTimes},
     scheduling::{latency::StoreLatency, slow_start::SlowStart, window::Window},
+    state::decision_log::{Point, StoreRecord},
 };
+
+/// What one store may release.
+pub(crate) struct ReleasableRanges {
+    pub ranges: Vec<Range<TransactionId>>,
+    /// The only stream that may send them. Set if they include earlier epochs.
+    pub stream_number: Option<u64>,
+}
+
+/// Of one store's complete scans.
+#[derive(Clone, Copy)]
+pub(crate) struct ScanTimes {
+    pub last_start_time: Instant,
+    /// The stream on which the last scan started.
+    pub stream_number: u64,
+    /// The end of the first scan on that stream.
+    pub first_end_time: Instant,
+}
 
 /// Two handles to one `Multiplex` stream, which differ in their timeouts.
 pub(crate) struct Stream {

@@ -10,6 +10,19 @@ use xalog_proto::Xid;
 
 use crate::{Decision, OutcomeConflict, StoreKey, id::TransactionId};
 
+#[derive(Clone, Debug)]
+pub struct UnresolvedTransaction {
+    pub xid: Xid,
+    /// `None` while it depends on a participant's answer.
+    pub decision: Option<Decision>,
+    /// The participants that have not responded. Empty for a branch that this process must leave
+    /// alone: its epoch is later than this one, or its `coordinator_context` is malformed.
+    pub pending_stores: Vec<StoreKey>,
+    /// Waiting does not help: `pending_stores`, or else the decision log, have lost the evidence of the
+    /// decision. An operator must decide the branches, and then forget them.
+    pub is_unprovable: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct RecoveryResults {
     pub committed_branch_count: AtomicU64,

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -153,8 +154,8 @@ public final class DecisionLog implements AutoCloseable {
             } catch (CompletionException exception) {
                 throw new IOException("cannot write to the decision log " + getPath() + ": " + exception.getCause(),
                         exception.getCause());
-            } catch (OutOfMemoryError error) {
-                // The wait allocates, and the records may still be written.
+            } catch (OutOfMemoryError | RejectedExecutionException failure) {
+                // The wait allocates, and in a ForkJoinPool it needs a spare thread. The records may still be written.
                 LockSupport.parkNanos(ALLOCATION_RETRY_INTERVAL_NANOS);
             }
         }

@@ -3,6 +3,7 @@ package io.xalog.client.internal.branch;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogXid;
 import io.xalog.client.internal.Failures;
+import io.xalog.client.internal.Futures;
 import io.xalog.client.internal.LogicalClock;
 import io.xalog.client.internal.Store;
 import io.xalog.client.internal.commit.FleetCoordinator;
@@ -232,8 +233,8 @@ public final class FleetBranch extends XaBranch {
                         .completeOnTimeout(
                                 MultiplexResponse.getDefaultInstance(), ROLLBACK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
                 .toList();
-        return responses.stream()
-                .noneMatch(response -> response.join().getError().getState() == BranchState.BRANCH_STATE_COMMITTED);
+        return responses.stream().map(Futures::joinFuture)
+                .noneMatch(response -> response.getError().getState() == BranchState.BRANCH_STATE_COMMITTED);
     }
 
     /** Refuses further requests, and ends whatever is not renamed. Returns false after a one-phase commit has begun. */

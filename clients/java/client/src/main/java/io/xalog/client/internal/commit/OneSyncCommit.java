@@ -9,6 +9,7 @@ import io.xalog.client.XalogException;
 import io.xalog.client.XalogFleet;
 import io.xalog.client.XalogXid;
 import io.xalog.client.internal.Failures;
+import io.xalog.client.internal.Futures;
 import io.xalog.client.internal.branch.Branch;
 import io.xalog.client.internal.branch.BranchTable;
 import io.xalog.client.internal.branch.FleetBranch;
@@ -91,8 +92,8 @@ public final class OneSyncCommit {
 
     /** Waits for up to the request timeout, and ignores interruption. */
     public Outcome waitForOutcome() {
-        return outcome.isDone() ? outcome.join() : outcome.copy()
-                .completeOnTimeout(Outcome.UNKNOWN, fleet.getRequestTimeout().toNanos(), TimeUnit.NANOSECONDS).join();
+        return outcome.isDone() ? outcome.join() : Futures.joinFuture(outcome.copy()
+                .completeOnTimeout(Outcome.UNKNOWN, fleet.getRequestTimeout().toNanos(), TimeUnit.NANOSECONDS));
     }
 
     /**

@@ -3,6 +3,7 @@ package io.xalog.client.internal.transport;
 import io.grpc.Status;
 import io.xalog.client.XalogException;
 import io.xalog.client.internal.Failures;
+import io.xalog.client.internal.Futures;
 import io.xalog.v1.Completion;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -189,7 +189,7 @@ public final class StoreCall {
         for (int index = 0; index < calls.size() && !failedIndex.isDone(); index++) {
             calls.get(index).waitForSignal(failedIndex, startNanos, initialResponseCounts[index]);
         }
-        return calls.isEmpty() ? -1 : failedIndex.join();
+        return calls.isEmpty() ? -1 : Futures.joinFuture(failedIndex);
     }
 
     /** Fails the call unless it has its response. A request that waits for a stream is then never sent. */
@@ -217,11 +217,9 @@ public final class StoreCall {
         boolean wasInterrupted = false;
         while (true) {
             try {
-                signal.get(startNanos + timeout.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
-            } catch (ExecutionException expected) {
-                // getResponse reports it.
-            } catch (TimeoutException exception) {
-                expireCall(initialResponseCount);
+                if (!Futures.waitUntilDone(signal, startNanos + timeout.toNanos() - System.nanoTime())) {
+                    expireCall(initialResponseCount);
+                }
             } catch (InterruptedException interruption) {
                 wasInterrupted = true;
                 if (!isInterruptible) {

@@ -5,6 +5,7 @@ import io.xalog.client.XalogException;
 import io.xalog.client.XalogXid;
 import io.xalog.client.internal.DaemonThreads;
 import io.xalog.client.internal.Failures;
+import io.xalog.client.internal.Futures;
 import io.xalog.client.internal.recovery.SiblingResolver;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.v1.BranchFilter;
@@ -376,8 +377,9 @@ public final class StoreStub {
                     resendInBackground(request);
                     throw exception;
                 }
-                // Unlike Thread.sleep, join ignores interruption.
-                new CompletableFuture<>().completeOnTimeout(null, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS).join();
+                // Unlike Thread.sleep, joinFuture ignores interruption.
+                Futures.joinFuture(new CompletableFuture<>()
+                        .completeOnTimeout(null, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
             }
         }
     }

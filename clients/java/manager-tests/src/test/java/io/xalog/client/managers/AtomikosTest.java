@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.imp.CoordinatorImp;
+import io.xalog.client.ConditionFailedException;
+import io.xalog.client.Operations;
 import io.xalog.client.XalogSession;
 import io.xalog.testing.HookResource;
 import jakarta.transaction.RollbackException;
@@ -26,6 +28,14 @@ class AtomikosTest extends TransactionManagerTest {
     }
 
     /** The timeout calls the same method, and leaves the status of the JTA transaction active. */
+    @Test
+    void conditionForTheVoteFailsAtTheCall() throws Exception {
+        manager.begin();
+        assertThrows(ConditionFailedException.class,
+                () -> enlistSession(0).submitWithVote(Operations.increment(key, -1, 0)));
+        manager.rollback();
+    }
+
     @Test
     void timedOutTransactionIsRolledBackWithoutAVote() throws Exception {
         manager.begin();

@@ -17,6 +17,7 @@ import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManag
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.xa.XidImple;
 import io.xalog.client.ConditionFailedException;
+import io.xalog.client.FleetSession;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.NodeFixture;
 import io.xalog.client.Operations;
@@ -25,6 +26,7 @@ import io.xalog.client.Retries;
 import io.xalog.client.ScanOption;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
+import io.xalog.client.XalogFleet;
 import io.xalog.client.XalogSession;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
 import io.xalog.testing.HookResource;
@@ -385,6 +387,25 @@ class NarayanaTest extends TransactionManagerTest {
             assertTrue(ConditionFailedException.findCause(assertThrows(RollbackException.class, manager::commit))
                     .isPresent());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void conditionWithTheVoteFailsTheCommit(boolean usesFleet) throws Exception {
+        try (XalogFleet fleet = new XalogFleet(clients)) {
+            manager.begin();
+            FleetSession fleetSession = fleet.createSession();
+            if (usesFleet) {
+                manager.getTransaction().enlistResource(fleetSession.getXAResource());
+            }
+            (usesFleet ? fleetSession.getSession(clients.get(1)) : enlistSession(1)).add(key, 1);
+            XalogSession session = usesFleet ? fleetSession.getSession(clients.get(0)) : enlistSession(0);
+            session.submitWithVote(Operations.increment(key, -1, 0));
+            Exception failure = assertThrows(RollbackException.class, manager::commit);
+            assertEquals(clients.get(0).getStoreId(),
+                    ConditionFailedException.findCause(failure).orElseThrow().getStoreId());
+        }
+        assertEquals(List.of(0L, 0L), readCounters(key));
     }
 
     private record BeforeCompletion(Runnable action) implements Synchronization {

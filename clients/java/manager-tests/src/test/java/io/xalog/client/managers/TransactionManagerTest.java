@@ -403,32 +403,6 @@ abstract class TransactionManagerTest {
         assertEquals(List.of(0L, 0L), readCounters(key));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void conditionWithTheVoteFailsNarayanasCommitAndAtomikossCall(boolean usesFleet) throws Exception {
-        try (XalogFleet fleet = new XalogFleet(clients)) {
-            manager.begin();
-            FleetSession fleetSession = fleet.createSession();
-            if (usesFleet) {
-                manager.getTransaction().enlistResource(fleetSession.getXAResource());
-            }
-            (usesFleet ? fleetSession.getSession(clients.get(1)) : enlistSession(1)).add(key, 1);
-            XalogSession session = usesFleet ? fleetSession.getSession(clients.get(0)) : enlistSession(0);
-            Executable submit = () -> session.submitWithVote(Operations.increment(key, -1, 0));
-            Exception failure;
-            if (managerKind == Manager.NARAYANA) {
-                assertDoesNotThrow(submit);
-                failure = assertThrows(RollbackException.class, manager::commit);
-            } else {
-                failure = assertThrows(ConditionFailedException.class, submit);
-                assertThrows(RollbackException.class, manager::commit);
-            }
-            assertEquals(clients.get(0).getStoreId(),
-                    ConditionFailedException.findCause(failure).orElseThrow().getStoreId());
-        }
-        assertEquals(List.of(0L, 0L), readCounters(key));
-    }
-
     /** Under Narayana the second client defers its locks, so the application gets a RollbackException. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})

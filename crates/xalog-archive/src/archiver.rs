@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
 use xalog_backup::CheckedStore;
-use xalog_client::ClientOptions;
+use xalog_client::{ClientOptions, FleetFile};
 use xalog_log::{HistoryPosition, StoreId};
 
 use crate::{
@@ -52,6 +52,8 @@ const MAX_RACE_DELAY: Duration = Duration::from_secs(80);
 pub struct ArchiverOptions {
     /// One for each store.
     pub endpoints: Vec<String>,
+    /// Instead of `endpoints`. Each round uses its present stores and addresses.
+    pub fleet_file: Option<FleetFile>,
     /// Enrolled stores for which rounds stop waiting.
     pub retired_store_ids: Vec<StoreId>,
     /// While this is the last complete round, a store may have any history.
@@ -200,7 +202,7 @@ impl Archiver<'_> {
     async fn read_positions(&mut self) -> Result<Vec<Option<(StoreId, CutStart)>>> {
         let mut positions = Vec::<Option<(StoreId, CutStart)>>::new();
         for result in join_all(self.sources.iter_mut().map(StoreSource::read_position)).await {
-            let endpoint = &self.options.endpoints[positions.len()];
+            let endpoint = &self.sources[positions.len()].endpoint;
             let reason = match &result {
                 Ok((id, _)) if self.options.retired_store_ids.contains(id) => {
                     format!("{id}, which is in --retire-store")
@@ -329,7 +331,10 @@ impl Archiver<'_> {
             for store_id in stores.keys().filter(|store_id| results.iter().all(|(id, _)| id != *store_id)) {
                 let error =
                     ArchiveError::Store("add it, or pass --retire-store if it is gone for good".into());
-                self.report_error(format!("the archived store {store_id} is not in --endpoints"), &error);
+                self.report_error(
+                    format!("the archived store {store_id} is not in --fleet or --endpoints"),
+                    &error,
+                );
             }
         }
         let mut current_store_count = 0;
@@ -522,12 +527,36 @@ impl Archiver<'_> {
         self.base_job = Some((index, spawn_blocking(job)));
     }
 
+    /// A store with other addresses gets a new source, which has to prove its history as after a restart.
+    fn apply_fleet_file(&mut self) -> Result<()> {
+        let stores = self.options.fleet_file.as_ref().map(FleetFile::list_endpoints).unwrap_or_default();
+        for (index, store) in stores.iter().enumerate() {
+            if self.sources.get(index).is_some_and(|source| source.endpoint == store.get_endpoint()) {
+                continue;
+            }
+            let expected_store_id = Some(store.get_store().id.into());
+            let options = ClientOptions { expected_store_id, ..self.options.client_options.clone() };
+            let mut source = StoreSource::new(store.get_endpoint(), &options)?;
+            if let Some(previous) = self.sources.get_mut(index) {
+                (source.new_base, source.has_heuristic_commit) =
+                    (previous.new_base, previous.has_heuristic_commit);
+                *previous = source;
+            } else {
+                self.sources.push(source);
+                self.base_backoffs
+                    .push(BaseBackoff { next_attempt_time: Instant::now(), delay: Duration::ZERO });
+            }
+        }
+        Ok(())
+    }
+
     async fn write_rounds(&mut self) -> Result<Infallible> {
         let mut ticks = interval(self.options.round_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut last_round = None;
         loop {
             ticks.tick().await;
+            self.apply_fleet_file()?;
             match self.write_round(last_round.take()).await {
                 Ok(round) => last_round = round,
                 Err(error @ (ArchiveError::InvalidArgument(_) | ArchiveError::UnsupportedVersion { .. })) => {

@@ -38,6 +38,20 @@ impl Coordinator {
         self.get_shared().nodes.len()
     }
 
+    /// The `node_index` of the fleet file's store with this name. It stays valid until the coordinator is closed.
+    pub fn get_node_index(&self, name: &str) -> Result<usize, TransactionError> {
+        let shared = self.get_shared();
+        let fleet_file = shared.fleet_file.as_ref();
+        let fleet_file = fleet_file
+            .ok_or_else(|| TransactionError::InvalidUse("the coordinator has no fleet file".into()))?;
+        let node_index =
+            fleet_file.get_index(name).map_err(|error| TransactionError::InvalidUse(error.to_string()))?;
+        if node_index >= shared.nodes.len() {
+            shared.add_new_endpoints(fleet_file);
+        }
+        Ok(node_index)
+    }
+
     /// Reads committed data on one node, outside any transaction. `Get` and `Scan` only.
     pub async fn read(
         &self,

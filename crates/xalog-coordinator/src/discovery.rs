@@ -1,19 +1,19 @@
 //! Finds out which store each endpoint serves, and checks it against the log.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::sleep;
-use xalog_client::{Client, ClientError, ClientOptions};
+use xalog_client::{Client, ClientError, ClientOptions, FleetFile};
 use xalog_proto::{GetStoreInfoRequest, GetStoreInfoResponse, Session};
 
 use crate::{
-    StoreKey,
+    StoreKey, TransactionError,
     recovery::RecoveryWorker,
     state::{
         CoordinatorState,
         decision_log::{Record, StoreRecord},
-        endpoint::{ConfiguredEndpoint, list_endpoints},
+        endpoint::ConfiguredEndpoint,
         store::{Store, build_client_options},
     },
     tuning::{MAX_PROBE_BACKOFF, MIN_PROBE_BACKOFF},
@@ -33,10 +33,15 @@ impl ConfiguredEndpoint {
     ) -> Result<(Client, GetStoreInfoResponse), ClientError> {
         // A client pins the first store that answers, so each probe needs a new one.
         let probe_with_id = async |expected_store_id| {
-            let options = ClientOptions { expected_store_id, ..build_client_options(&shared.options) };
+            let fleet_endpoint = self.fleet_endpoint.clone();
+            let options =
+                ClientOptions { expected_store_id, fleet_endpoint, ..build_client_options(&shared.options) };
             let probe = Client::new(&self.endpoint, options)?;
             probe.get_store_info(GetStoreInfoRequest::default()).await.map(|response| (probe, response))
         };
+        if let Some(endpoint) = &self.fleet_endpoint {
+            return probe_with_id(Some(endpoint.get_store().id.into())).await;
+        }
         let pinned_key = shared.pins.lock().find_only_store(&self.endpoint);
         let pinned_store = pinned_key.and_then(|key| shared.stores.stores.read().get(&key).cloned());
         if let Some(store_id) = pinned_store.and_then(|store| Some(store.record.lock().as_ref()?.store_id)) {
@@ -62,8 +67,9 @@ impl ConfiguredEndpoint {
         }
         // Compaction copies the records under these locks, so it cannot append older ones later.
         let mut pins = shared.pins.lock();
-        if !shared.options.repin_endpoints {
-            pins.check_store(endpoint, key, &list_endpoints(&shared.nodes))?;
+        // A fleet file states which store belongs here.
+        if !shared.options.repin_endpoints && self.fleet_endpoint.is_none() {
+            pins.check_store(endpoint, key, &shared.nodes.list_endpoints())?;
         }
         let store = shared.stores.get_or_create_store(key);
         let mut logged_record = store.record.lock();
@@ -71,7 +77,9 @@ impl ConfiguredEndpoint {
             return Err(format!("{endpoint} and {} both serve store {key}", stream.client.get_endpoint()));
         }
         let session = Session { owner_id: shared.id.0.into(), epoch: shared.table.epoch };
-        store.connect(store_id, &probe, session, &shared.options).map_err(|error| error.to_string())?;
+        store
+            .connect(store_id, &probe, self.fleet_endpoint.clone(), session, &shared.options)
+            .map_err(|error| error.to_string())?;
         let record = logged_record.insert(StoreRecord { store_id, endpoint: endpoint.clone() });
         let mut log_sequence = shared.append_record(&Record::Store(record.clone()));
         let previous_pins = pins.clone();
@@ -124,4 +132,37 @@ pub(crate) async fn run_endpoint(shared: Arc<CoordinatorState>, node_index: usiz
         RecoveryWorker::new(&shared, &store).run(),
         join_all(store.get_streams().iter().map(|stream| stream.window.serve_waiters(&stream.client))),
     );
+}
+
+impl CoordinatorState {
+    /// Appends the stores that reloads have added. [`run_new_endpoints`] connects them.
+    pub fn add_new_endpoints(&self, fleet_file: &FleetFile) {
+        let _guard = self.pins.lock();
+        for endpoint in fleet_file.list_endpoints().into_iter().skip(self.nodes.len()) {
+            let node = ConfiguredEndpoint::from_fleet(endpoint);
+            if self.is_closed() {
+                node.failure.send_replace(Some(TransactionError::Closed.to_string()));
+            }
+            self.nodes.push(node);
+        }
+    }
+}
+
+/// Runs [`run_endpoint`] for each store of `fleet_file` from `first_index` on, once a reload has added it. They share
+/// this task, so that `close` has stopped them when it has stopped this.
+pub(crate) async fn run_new_endpoints(
+    shared: Arc<CoordinatorState>,
+    fleet_file: FleetFile,
+    first_index: usize,
+) {
+    let mut endpoint_tasks = FuturesUnordered::new();
+    for node_index in first_index.. {
+        let mut addition = pin!(fleet_file.wait_for_endpoint(node_index));
+        tokio::select! {
+            _ = &mut addition => {}
+            () = endpoint_tasks.by_ref().collect() => drop(addition.await),
+        }
+        shared.add_new_endpoints(&fleet_file);
+        endpoint_tasks.push(run_endpoint(shared.clone(), node_index));
+    }
 }

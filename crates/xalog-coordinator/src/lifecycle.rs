@@ -11,6 +11,7 @@ use std::{
 
 use parking_lot::RwLock;
 use tokio::{sync::mpsc, task::JoinSet};
+use xalog_client::FleetFile;
 use xalog_log::{Log, LogError, LogOptions, SequenceWaiter};
 use xalog_platform::Environment;
 use xalog_proto::HistoryPoint;
@@ -18,7 +19,7 @@ use xalog_proto::HistoryPoint;
 use crate::{
     Coordinator, CoordinatorId, CoordinatorOptions, OpenError, StoreKey, TransactionError,
     coordinator::Owner,
-    discovery::run_endpoint,
+    discovery::{run_endpoint, run_new_endpoints},
     id::{TransactionId, choose_epoch},
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
     protocol::one_sync_commit::run_takeover,
@@ -26,7 +27,7 @@ use crate::{
     state::{
         CoordinatorState,
         decision_log::{LoggedState, Record, create_compatible_log, open_log, replay_log},
-        endpoint::{ConfiguredEndpoint, list_endpoints},
+        endpoint::{ConfiguredEndpoint, EndpointList},
         epochs::EpochHistory,
         pins::shares_address,
         recovery_results::RecoveryResults,
@@ -74,7 +75,7 @@ async fn read_logged_state(directory: &Path) -> Result<Option<LoggedState>, LogE
 async fn start_epoch(
     log: &Log,
     state: &mut LoggedState,
-    nodes: &[ConfiguredEndpoint],
+    nodes: &EndpointList,
     options: &CoordinatorOptions,
 ) -> Result<(CoordinatorId, EpochHistory), OpenError> {
     let (logged_id, logged_epochs) = state.owner.take().unzip();
@@ -96,7 +97,7 @@ async fn start_epoch(
     epochs.add_epoch(choose_epoch(epochs.get_last_epoch(), unix_time_ns, rand::random()));
     let mut pins = state.get_pins();
     let retired_keys = [&state.retired_keys[..], &options.retired_stores].concat();
-    pins.start_epoch(&epochs, &list_endpoints(nodes), &retired_keys, options.repin_endpoints);
+    pins.start_epoch(&epochs, &nodes.list_endpoints(), &retired_keys, options.repin_endpoints);
     let start = Record::Epochs { coordinator_id, epochs: epochs.clone() };
     let retirements = options.retired_stores.iter().copied().map(Record::Retired);
     let losses = options.accepted_loss_stores.iter().copied().map(Record::AcceptedLoss);
@@ -138,6 +139,28 @@ impl Coordinator {
         Self::open_in(Environment::from_os_with_lock_checks(), directory, endpoints, options).await
     }
 
+    /// [`Self::open`] for the stores of `fleet_file`, whose later stores and addresses take effect too.
+    /// [`Self::get_node_index`] finds a store by its name.
+    pub async fn open_fleet(
+        directory: &Path,
+        fleet_file: &FleetFile,
+        options: CoordinatorOptions,
+    ) -> Result<Self, OpenError> {
+        let endpoints = fleet_file.list_endpoints();
+        // Checks the TLS options, as `validate_endpoints` does.
+        xalog_client::Client::new(endpoints[0].get_endpoint(), build_client_options(&options))
+            .map_err(|error| OpenError::InvalidArgument(error.to_string()))?;
+        let nodes = endpoints.into_iter().map(ConfiguredEndpoint::from_fleet).collect();
+        Self::open_nodes(
+            Environment::from_os_with_lock_checks(),
+            directory,
+            nodes,
+            Some(fleet_file.clone()),
+            options,
+        )
+        .await
+    }
+
     /// [`Self::open`] with the decision log on another file system, such as a simulated one.
     pub async fn open_in(
         environment: Environment,
@@ -145,8 +168,19 @@ impl Coordinator {
         endpoints: &[String],
         options: CoordinatorOptions,
     ) -> Result<Self, OpenError> {
+        Self::open_nodes(environment, directory, validate_endpoints(endpoints, &options)?, None, options)
+            .await
+    }
+
+    async fn open_nodes(
+        environment: Environment,
+        directory: &Path,
+        nodes: Vec<ConfiguredEndpoint>,
+        fleet_file: Option<FleetFile>,
+        options: CoordinatorOptions,
+    ) -> Result<Self, OpenError> {
         options.validate()?;
-        let nodes = validate_endpoints(endpoints, &options)?;
+        let nodes = EndpointList::new(nodes);
         let (directory, log_options) = (
             directory.to_owned(),
             LogOptions {
@@ -180,6 +214,7 @@ impl Coordinator {
             log,
             table,
             nodes,
+            fleet_file,
             stores,
             resolution_sender,
             recovery_results: RecoveryResults::default(),
@@ -203,6 +238,9 @@ impl Coordinator {
         }
         for node_index in 0..shared.nodes.len() {
             tasks.spawn(run_endpoint(shared.clone(), node_index));
+        }
+        if let Some(fleet_file) = shared.fleet_file.clone() {
+            tasks.spawn(run_new_endpoints(shared.clone(), fleet_file, shared.nodes.len()));
         }
         Ok(Self(Arc::new(Owner { shared, tasks: tasks.into() })))
     }
@@ -272,7 +310,9 @@ impl Coordinator {
         let mut tasks = self.0.tasks.lock().await;
         shared.is_closed.store(true, Ordering::Release);
         tasks.shutdown().await;
-        for node in &shared.nodes {
+        // `add_new_endpoints` has ended, or sees `is_closed`.
+        drop(shared.pins.lock());
+        for node in shared.nodes.iter() {
             node.failure.send_replace(Some(TransactionError::Closed.to_string()));
         }
         for store in shared.stores.list_stores() {

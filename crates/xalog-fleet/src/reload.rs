@@ -125,9 +125,14 @@ impl FleetFile {
     }
 
     pub fn get_endpoint(&self, name: &str) -> Result<FleetEndpoint, FleetFileError> {
+        Ok(self.create_endpoint(self.get_index(name)?))
+    }
+
+    /// The index in [`Fleet::stores`].
+    pub fn get_index(&self, name: &str) -> Result<usize, FleetFileError> {
         let fleet = self.get_fleet();
         let index = fleet.stores.iter().position(|store| store.name == name);
-        index.map(|index| self.create_endpoint(index)).ok_or_else(|| FleetFileError::UnknownStore {
+        index.ok_or_else(|| FleetFileError::UnknownStore {
             path: self.0.path.clone(),
             name: name.into(),
             known_names: fleet.describe_names(),

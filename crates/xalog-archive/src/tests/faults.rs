@@ -280,6 +280,7 @@ async fn an_archiver_counts_a_gap_if_only_the_marker_remains_of_all_rounds() {
         let (directory, interval) = (tempfile::tempdir().unwrap(), Duration::from_secs(10));
         let options = ArchiverOptions {
             endpoints: Vec::new(),
+            fleet_file: None,
             retired_store_ids: Vec::new(),
             accepted_change_round_number: None,
             client_options: Default::default(),

@@ -11,8 +11,9 @@ use futures::{
     future::{BoxFuture, try_join_all},
     stream::FuturesUnordered,
 };
+use parking_lot::RwLock;
 use tokio::time::{MissedTickBehavior, interval};
-use xalog_client::{Client, ClientError};
+use xalog_client::{Client, ClientError, ClientOptions, FleetFile};
 use xalog_proto::{BranchFilter, RecoverRequest, Request, Response, Xid};
 
 use crate::{
@@ -133,7 +134,8 @@ pub async fn run_resolver(
 }
 
 /// Each client is pinned to the first store that has answered it.
-struct WatchedNodes(Vec<Client>);
+#[derive(Default)]
+struct WatchedNodes(RwLock<Vec<Client>>);
 
 fn get_store_key(client: &Client) -> Option<StoreKey> {
     Some(StoreKey::from_store_id(&client.get_history_point()?.store_id.try_into().ok()?))
@@ -141,11 +143,12 @@ fn get_store_key(client: &Client) -> Option<StoreKey> {
 
 impl Transport for WatchedNodes {
     fn list_stores(&self) -> Vec<StoreKey> {
-        self.0.iter().filter_map(get_store_key).collect()
+        self.0.read().iter().filter_map(get_store_key).collect()
     }
 
     fn send_request(&self, store: StoreKey, request: Request) -> Option<BoxFuture<'static, ResponseResult>> {
-        let mut clients = self.0.iter().filter(|client| get_store_key(client) == Some(store));
+        let clients = self.0.read();
+        let mut clients = clients.iter().filter(|client| get_store_key(client) == Some(store));
         let client = clients.next()?;
         let Some(other_client) = clients.next() else { return Some(client.send_request(request).boxed()) };
         // Either may be a copy, whose missing vote would roll back a commit.
@@ -155,26 +158,61 @@ impl Transport for WatchedNodes {
     }
 }
 
+impl WatchedNodes {
+    fn add_node(&self, endpoint: &str, options: ClientOptions) -> Result<(), OpenError> {
+        let client =
+            Client::new(endpoint, options).map_err(|error| OpenError::InvalidArgument(error.to_string()))?;
+        // After its first request, a client keeps reconnecting by itself.
+        let probe = send_probe(&client);
+        tokio::spawn(
+            probe.map(|result| result.inspect_err(|error| tracing::warn!(%error, "node is unavailable"))),
+        );
+        self.0.write().push(client);
+        Ok(())
+    }
+
+    async fn resolve_transactions(
+        &self,
+        options: &CoordinatorOptions,
+        report_decision: &(dyn Fn(&Xid, Decision) + Sync),
+    ) -> Result<Infallible, OpenError> {
+        options.validate()?;
+        let takeover_timeout = options
+            .takeover_timeout
+            .ok_or_else(|| OpenError::InvalidArgument("takeover_timeout is unset".into()))?;
+        Ok(run_resolver(self, takeover_timeout, None, report_decision).await)
+    }
+}
+
 /// Runs a resolver without a coordinator. Of `options`, it uses `takeover_timeout`, `request_timeout` and `tls`.
 pub async fn watch_nodes(
     endpoints: &[String],
     options: &CoordinatorOptions,
     report_decision: &(dyn Fn(&Xid, Decision) + Sync),
 ) -> Result<Infallible, OpenError> {
-    options.validate()?;
-    let takeover_timeout = options
-        .takeover_timeout
-        .ok_or_else(|| OpenError::InvalidArgument("takeover_timeout is unset".into()))?;
-    let mut clients = Vec::new();
-    for endpoint in endpoints {
-        let client = Client::new(endpoint, build_client_options(options));
-        clients.push(client.map_err(|error| OpenError::InvalidArgument(error.to_string()))?);
+    let nodes = WatchedNodes::default();
+    endpoints.iter().try_for_each(|endpoint| nodes.add_node(endpoint, build_client_options(options)))?;
+    nodes.resolve_transactions(options, report_decision).await
+}
+
+/// [`watch_nodes`] for the stores of `fleet_file`, whose later stores and addresses take effect too.
+pub async fn watch_fleet(
+    fleet_file: &FleetFile,
+    options: &CoordinatorOptions,
+    report_decision: &(dyn Fn(&Xid, Decision) + Sync),
+) -> Result<Infallible, OpenError> {
+    let nodes = WatchedNodes::default();
+    let add_stores = async {
+        loop {
+            let store_count = nodes.0.read().len();
+            let store = fleet_file.wait_for_endpoint(store_count).await;
+            nodes
+                .add_node(store.get_endpoint(), build_client_options(options).with_fleet_endpoint(&store))?;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = add_stores => result,
+        result = nodes.resolve_transactions(options, report_decision) => result,
     }
-    // After its first request, a client keeps reconnecting by itself.
-    for probe in clients.iter().map(send_probe) {
-        tokio::spawn(
-            probe.map(|result| result.inspect_err(|error| tracing::warn!(%error, "node is unavailable"))),
-        );
-    }
-    Ok(run_resolver(&WatchedNodes(clients), takeover_timeout, None, report_decision).await)
 }

@@ -16,14 +16,14 @@ use std::sync::{
 };
 
 use tokio::sync::mpsc;
-use xalog_client::ConcurrencyLimit;
+use xalog_client::{ConcurrencyLimit, FleetFile};
 use xalog_log::{Log, SequenceWaiter};
 
 use crate::{
     CoordinatorId, CoordinatorOptions, KeyQueues,
     id::TransactionId,
     state::{
-        decision_log::Record, endpoint::ConfiguredEndpoint, epochs::EpochHistory, pins::PinTable,
+        decision_log::Record, endpoint::EndpointList, epochs::EpochHistory, pins::PinTable,
         recovery_results::RecoveryResults, resolution_task::ResolutionTask, store::StoreSet,
         table::TransactionTable,
     },
@@ -40,7 +40,9 @@ pub(crate) struct CoordinatorState {
     pub table: TransactionTable,
     pub key_queues: Arc<KeyQueues>,
     pub concurrency_limit: ConcurrencyLimit,
-    pub nodes: Vec<ConfiguredEndpoint>,
+    pub nodes: EndpointList,
+    /// Its stores have the order of `nodes`.
+    pub fleet_file: Option<FleetFile>,
     pub stores: StoreSet,
     pub recovery_results: RecoveryResults,
     pub resolution_sender: mpsc::UnboundedSender<(TransactionId, ResolutionTask)>,

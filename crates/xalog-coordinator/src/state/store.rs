@@ -13,7 +13,7 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
-use xalog_client::{Client, ClientError, ClientOptions, HandshakeHook};
+use xalog_client::{Client, ClientError, ClientOptions, FleetEndpoint, HandshakeHook};
 use xalog_proto::{GetStoreInfoRequest, Session};
 
 use crate::{
@@ -121,11 +121,13 @@ impl Store {
         self: &Arc<Self>,
         store_id: [u8; 16],
         probe: &Client,
+        fleet_endpoint: Option<FleetEndpoint>,
         session: Session,
         options: &CoordinatorOptions,
     ) -> Result<(), ClientError> {
         let client_options = ClientOptions {
             expected_store_id: Some(store_id.into()),
+            fleet_endpoint,
             handshake_hook: Some(Arc::new(StoreHandshake { store: Arc::downgrade(self), store_id, session })),
             ..build_client_options(options)
         };

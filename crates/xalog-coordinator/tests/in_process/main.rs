@@ -5,6 +5,7 @@ mod assumptions;
 mod cluster;
 mod contention;
 mod evidence;
+mod fleet_file;
 mod heuristics;
 mod log_faults;
 mod lost_epochs;

@@ -99,6 +99,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     daemon.run(async |_, shutdown| {
         let options = ArchiverOptions {
             endpoints,
+            fleet_file: None,
             retired_store_ids: retire_store.into_iter().map(StoreId).collect(),
             accepted_change_round_number: accept_history_change,
             client_options: ClientOptions {

@@ -12,6 +12,7 @@ import org.springframework.util.Assert;
 /** Refuses an EntityManagerFactory whose entities would be written outside the JTA transactions. Requires JPA. */
 final class PersistenceUnitCheck {
     private final Set<EntityManagerFactory> skippedFactories = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasCheckedFactory;
 
     /** Requires that sourceCheck has seen the DataSource beans. */
     void checkBeans(ListableBeanFactory beans, DataSourceCheck sourceCheck) {
@@ -29,9 +30,7 @@ final class PersistenceUnitCheck {
             Assert.state(isJoined, () -> "the EntityManagerFactory " + name + " does not join JTA transactions, as"
                     + " with a RESOURCE_LOCAL unit; call jta(true) on its builder or setJtaDataSource on its bean, or "
                     + DataSourceCheck.SKIP_ADVICE);
-            if (OptionalLibraries.HAS_HIBERNATE) {
-                ClosedSessionFlush.installListener(findNativeFactory(factory));
-            }
+            hasCheckedFactory = true;
         });
     }
 
@@ -51,6 +50,10 @@ final class PersistenceUnitCheck {
             }
             return info.getPersistenceUnitInfo().getTransactionType().name().equals("JTA");
         }
+    }
+
+    boolean hasCheckedFactory() {
+        return hasCheckedFactory;
     }
 
     boolean isSkipped(Object factory) {

@@ -1,16 +1,13 @@
 package io.xalog.spring;
 
-import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import io.xalog.client.Retries;
-import io.xalog.client.narayana.BeginListeners;
 import jakarta.transaction.TransactionSynchronizationRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.ListableBeanFactory;
@@ -28,18 +25,14 @@ final class TransactionChecks implements DisposableBean {
     private final DataSourceCheck sourceCheck;
     /** Null without JPA. */
     private final PersistenceUnitCheck unitCheck = OptionalLibraries.HAS_JPA ? new PersistenceUnitCheck() : null;
+    /** Null without JPA. */
+    private final BoundEntityManagers entityManagers = unitCheck == null ? null : new BoundEntityManagers(unitCheck);
     private final TransactionSynchronizationRegistry registry =
             jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
-    /** Null without JPA. */
-    private final EntityChangeCheck changeCheck = unitCheck == null ? null : new EntityChangeCheck(unitCheck, registry);
-    /** Null without JPA or Hibernate. */
-    private final UnflushedEntityCheck unflushedCheck = unitCheck == null || !OptionalLibraries.HAS_HIBERNATE
-            ? null : new UnflushedEntityCheck(unitCheck, registry);
     /** Not a bean, which Spring Boot would add to every manager. */
     private final TransactionExecutionListener listener = new BeginListener();
-    private final Consumer<Uid> jtaBeginListener = this::recordBegin;
-    private final BooleanSupplier retryStateCheck = this::mayHaveEarlierEntities;
-    private final Supplier<BooleanSupplier> retryChangeCheck = this::createChangeTest;
+    private final BooleanSupplier retryStateCheck = () -> EarlierEntities.mayExistInThread();
+    private final Supplier<BooleanSupplier> retryChangeCheck = () -> retryStateCheck;
     /** Until then, it is unknown which sources the application has listed. */
     private volatile boolean hasCheckedBeans;
 
@@ -48,6 +41,9 @@ final class TransactionChecks implements DisposableBean {
         public void beforeBegin(TransactionExecution transaction) {
             if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC) {
                 sourceCheck.checkNewTargets();
+            }
+            if (entityManagers != null) {
+                entityManagers.checkNoneShared(transaction);
             }
         }
 
@@ -65,8 +61,10 @@ final class TransactionChecks implements DisposableBean {
                 if (OptionalLibraries.HAS_SPRING_JDBC) {
                     watchConnections();
                 }
-                if (unitCheck != null) {
-                    joinEntityManagers(transaction);
+                if (entityManagers != null) {
+                    registry.putResource(TransactionChecks.this, true);
+                    EarlierEntities.watchTransaction();
+                    entityManagers.joinTransaction();
                 }
             } catch (RuntimeException failure) {
                 TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
@@ -103,38 +101,22 @@ final class TransactionChecks implements DisposableBean {
         sourceCheck.checkBeans(beans);
         if (unitCheck != null) {
             unitCheck.checkBeans(beans, sourceCheck);
-            BeginListeners.addListener(jtaBeginListener);
             Retries.addStateCheck(retryStateCheck);
             Retries.addChangeCheck(retryChangeCheck);
         }
         hasCheckedBeans = true;
     }
 
-    /** Requires JPA. */
-    boolean mayHaveEarlierEntities() {
-        return changeCheck.mayHaveEarlierEntities();
-    }
-
-    private BooleanSupplier createChangeTest() {
-        return changeCheck.createChangeTest();
-    }
-
-    private void recordBegin(Uid uid) {
-        changeCheck.watchRollback();
-        if (unflushedCheck != null) {
-            unflushedCheck.recordBegin(uid);
+    /** Must run in each call of getSession. The transaction has a resource with this key if Spring began it. */
+    void checkEntityManagers() {
+        if (entityManagers != null && registry.getResource(this) == null) {
+            entityManagers.checkNoneAvailable();
         }
     }
 
     /** Must run when the thread's transaction enlists xalog. JTA may have begun it without Spring's listeners. */
     void registerChecks() {
         factoryCheck.registerCheck(registry);
-        if (unitCheck != null && registry.getResource(this) == null) {
-            joinEntityManagers(null);
-        }
-        if (changeCheck != null) {
-            changeCheck.recordXalogEnlistment();
-        }
         if (hasCheckedBeans && OptionalLibraries.HAS_SPRING_JDBC
                 && TransactionSynchronizationManager.isSynchronizationActive()) {
             ConnectionCheck.watchTransaction(verdicts, registry).recordXalogEnlistment();
@@ -154,33 +136,15 @@ final class TransactionChecks implements DisposableBean {
         }
     }
 
-    /** Must run in each call of getSession, after {@link #registerChecks}. */
-    void watchScope() {
-        if (unflushedCheck != null) {
-            unflushedCheck.watchScope();
-        }
-    }
-
     private void registerReadOnlyCheck() {
         if (unitCheck != null && TransactionSynchronizationManager.isCurrentTransactionReadOnly()) {
             TransactionSynchronizationManager.registerSynchronization(new ReadOnlyCheck(unitCheck, registry));
         }
     }
 
-    /** Runs once in a transaction, because a later EntityManager may be unsynchronized on purpose. */
-    private void joinEntityManagers(TransactionExecution transaction) {
-        changeCheck.watchTransaction(transaction);
-        if (unflushedCheck != null) {
-            unflushedCheck.watchTransaction(transaction != null);
-        }
-        BoundEntityManagers.joinTransaction(unitCheck);
-        registry.putResource(this, true);
-    }
-
     /** The manager may belong to a parent context, which stays open. */
     @Override
     public void destroy() {
-        BeginListeners.removeListener(jtaBeginListener);
         Retries.removeStateCheck(retryStateCheck);
         Retries.removeChangeCheck(retryChangeCheck);
         List<TransactionExecutionListener> listeners = new ArrayList<>(manager.getTransactionExecutionListeners());

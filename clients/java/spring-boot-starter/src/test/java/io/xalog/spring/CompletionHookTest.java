@@ -167,14 +167,4 @@ class CompletionHookTest extends EntityFixture {
                 () -> bookEarlierEntityInBeforeCompletion(request)));
         assertOutcome(0, "new");
     }
-
-    @Test
-    void bookingAfterTheReleaseOfAReadOnlyParticipantsEntityManagerIsRefused() throws Throwable {
-        runController(false, request -> {
-            getJtaManager().begin();
-            bookEarlierEntityInBeforeCompletion(request);
-            assertThrows(RollbackException.class, getJtaManager()::commit);
-        });
-        assertOutcome(0, "new");
-    }
 }

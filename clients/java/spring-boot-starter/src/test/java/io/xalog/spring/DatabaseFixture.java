@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.spring.JpaConfigurations.BookingRow;
-import io.xalog.spring.JpaConfigurations.Invoice;
 import io.xalog.spring.JpaConfigurations.Shipment;
 import io.xalog.spring.JpaConfigurations.Voyage;
 import io.xalog.testing.PostgresServer;
@@ -34,7 +33,6 @@ import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.jta.JtaTransactionManager;
-import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.util.ReflectionUtils;
@@ -65,7 +63,6 @@ abstract class DatabaseFixture extends StarterFixture {
         plainTemplate.execute("DELETE FROM bookings");
         plainTemplate.execute(Shipment.SCHEMA_SQL);
         plainTemplate.execute(Voyage.SCHEMA_SQL);
-        plainTemplate.execute(Invoice.SCHEMA_SQL);
         sailing = "sailing-" + sailingCount.incrementAndGet();
         createSailing(sailing, 1);
     }
@@ -115,10 +112,6 @@ abstract class DatabaseFixture extends StarterFixture {
             return getCurrentManager().find(Voyage.class, id);
         }
 
-        Voyage queryVoyage(int id) {
-            return getCurrentManager().createQuery("from Voyage where id = " + id, Voyage.class).getSingleResult();
-        }
-
         void runReadOnlyTransaction(Runnable work) {
             TransactionTemplate template = createTemplate();
             template.setReadOnly(true);
@@ -151,21 +144,6 @@ abstract class DatabaseFixture extends StarterFixture {
         } catch (Exception exception) {
             ReflectionUtils.rethrowRuntimeException(exception);
         }
-    }
-
-    /** Runs work in a REQUIRES_NEW booking of an afterCommit hook, where a lazy load joins the suspended session. */
-    void bookAfterCommit(Request request, Runnable work) {
-        runAfterCommit(request, () -> bookSlot(request, work));
-    }
-
-    static void runAfterCommit(Request request, Runnable hook) {
-        request.createTemplate().executeWithoutResult(status ->
-                TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
-                    @Override
-                    public void afterCommit() {
-                        hook.run();
-                    }
-                }));
     }
 
     /** Restarts the node after work in the first attempt, which then fails with a retryable error. */

@@ -5,7 +5,6 @@ import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,19 +20,16 @@ import jakarta.persistence.EntityManagerFactory;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
 import jakarta.transaction.Synchronization;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import javax.sql.DataSource;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.Xid;
@@ -179,21 +175,6 @@ class DatabaseSafetyTest extends DatabaseFixture {
     }
 
     @Test
-    void transactionThatJtaBeganFlushesAnEntityThatTheRequestHasLoaded() throws Throwable {
-        try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
-            runRequest(other, manager -> {
-                BookingRow row = manager.find(BookingRow.class, "booking");
-                var jta = other.getBean(JtaTransactionManager.class).getTransactionManager();
-                jta.begin();
-                row.markBooked();
-                other.getBean(XalogNodes.class).getSession("inventory").put(new byte[1], new byte[1]);
-                jta.commit();
-            });
-        }
-        assertOutcome(0, "booked");
-    }
-
-    @Test
     void innerBookingDoesNotFlushTheEntitiesOfTheOuterTransaction() throws Throwable {
         try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
             runRequest(other, manager -> {
@@ -208,120 +189,10 @@ class DatabaseSafetyTest extends DatabaseFixture {
         assertOutcome(1, "new");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void bookingIsRetriedUnlessTheRollbackHasDetachedTheCallersEntities(boolean loadsEarly) throws Throwable {
-        runJpaRequest(request -> {
-            BookingRow earlyRow = loadsEarly ? request.findRow() : null;
-            Executable booking = () -> bookSlotWithOneFailure(request, new AtomicInteger(),
-                    () -> (loadsEarly ? earlyRow : request.findRow()).markBooked());
-            if (loadsEarly) {
-                assertThrows(UnexpectedRollbackException.class, booking);
-            } else {
-                booking.execute();
-            }
-        });
-        assertOutcome(loadsEarly ? 0 : 1, loadsEarly ? "new" : "booked");
-    }
-
     private void runJpaRequest(ThrowingConsumer<Request> controller) throws Throwable {
         try (var other = startContext(Map.of(), ManagedPool.class, SpringFactory.class)) {
             runRequest(other, manager -> controller.accept(new Request(other, manager)));
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"before", "during", "after"})
-    void bookingIsRefusedIfARollbackHasDetachedItsEntity(String firstChangeTime) throws Throwable {
-        runJpaRequest(request -> {
-            BookingRow row = request.findRow();
-            if (firstChangeTime.equals("before")) {
-                row.markBooked();
-            }
-            request.rollBackTransaction(() -> {
-                if (firstChangeTime.equals("during")) {
-                    row.markBooked();
-                    request.manager().flush();
-                }
-            });
-            assertRefused("BookingRow.status, in an entity that a rollback", () -> bookSlot(request, () -> {
-                row.markBooked();
-                request.findRow();
-            }));
-        });
-        assertOutcome(0, "new");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"weight", "seal", "note", "address", "booking", "labels"})
-    void changeToEachKindOfPropertyIsDetected(String property) throws Throwable {
-        Map<String, Consumer<Shipment>> changes = Map.of(
-                "weight", shipment -> shipment.weight++,
-                "seal", shipment -> shipment.seal[0]++,
-                "note", shipment -> shipment.note.append('!'),
-                "address", shipment -> shipment.address.city = "Kiel",
-                "booking", shipment -> shipment.booking = null,
-                "labels", shipment -> shipment.labels.add("cold"));
-        runJpaRequest(request -> {
-            Shipment shipment = request.manager().find(Shipment.class, 1);
-            request.rollBackTransaction(shipment.labels::size);
-            bookSlot(request, () -> { });
-            createSailing(sailing, 1);
-            assertRefused("Shipment." + property,
-                    () -> bookSlot(request, () -> changes.get(property).accept(shipment)));
-        });
-        assertCounters(sailing, 1, 100);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void bookingAfterARollbackMayMergeOrReloadItsEntity(boolean merges) throws Throwable {
-        createSailing(sailing, 1);
-        runJpaRequest(request -> {
-            BookingRow row = request.findRow();
-            request.rollBackTransaction(row::markBooked);
-            bookSlot(request, merges ? () -> request.manager().merge(row) : () -> request.findRow().markBooked());
-            request.rollBackTransaction();
-            bookSlot(request, () -> { });
-        });
-        assertCounters(sailing, 0, 200);
-        assertEquals("booked", plainTemplate.queryForObject("SELECT status FROM bookings", String.class));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"read-write", "read-only", "SUPPORTS", "NOT_SUPPORTED"})
-    void bookingIsRefusedIfItsEntityIsSuspended(String outerScope) throws Throwable {
-        runJpaRequest(request -> {
-            BookingRow row = request.findRow();
-            TransactionTemplate outer = request.createTemplate();
-            outer.setReadOnly(outerScope.equals("read-only"));
-            if (outerScope.equals("SUPPORTS")) {
-                outer.setPropagationBehavior(Propagation.SUPPORTS.value());
-            }
-            TransactionTemplate middle = request.createTemplate();
-            middle.setPropagationBehavior(
-                    (outerScope.equals("NOT_SUPPORTED") ? Propagation.NOT_SUPPORTED : Propagation.SUPPORTS).value());
-            assertRefused("BookingRow.status, in an entity that belongs to a suspended EntityManager",
-                    () -> outer.executeWithoutResult(status -> {
-                        request.getCurrentManager();
-                        middle.executeWithoutResult(middleStatus -> bookSlot(request, row::markBooked));
-                    }));
-            request.createTemplate().executeWithoutResult(TransactionStatus::flush);
-        });
-        assertOutcome(0, "new");
-    }
-
-    @Test
-    void outerTransactionDoesNotCommitTheChangeOfAFailedInnerBooking() throws Throwable {
-        runJpaRequest(request -> {
-            BookingRow row = request.findRow();
-            assertRefused("inner transaction with xalog changed", () -> request.createTemplate().executeWithoutResult(
-                    status -> assertThrows(ArithmeticException.class, () -> bookSlot(request, () -> {
-                        row.markBooked();
-                        throw new ArithmeticException();
-                    }))));
-        });
-        assertOutcome(0, "new");
     }
 
     @Test
@@ -335,44 +206,6 @@ class DatabaseSafetyTest extends DatabaseFixture {
             }));
         });
         assertOutcome(1, "booked");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"property", "association", "collection", "reference"})
-    void bookingThatChangesAnEarlierEntityIsNotRetried(String changeType) throws Throwable {
-        AtomicInteger attemptCount = new AtomicInteger();
-        runJpaRequest(request -> {
-            EntityManager manager = request.manager();
-            Shipment shipment = changeType.equals("reference") ? null : manager.find(Shipment.class, 1);
-            BookingRow row = shipment == null ? manager.getReference(BookingRow.class, "booking") : shipment.booking;
-            assertThrows(UnexpectedRollbackException.class, () -> bookSlotWithOneFailure(request, attemptCount, () -> {
-                if (changeType.equals("property")) {
-                    request.findRow().markBooked();
-                    shipment.weight++;
-                    manager.merge(shipment);
-                } else if (!changeType.equals("collection")) {
-                    row.markBooked();
-                } else if (!shipment.labels.contains("booked")) {
-                    shipment.labels.add("booked");
-                    manager.flush();
-                }
-            }));
-        });
-        assertEquals(1, attemptCount.get());
-        assertOutcome(0, "new");
-    }
-
-    @Test
-    void entityInsideAContainerIsFoundInTheArguments() throws Throwable {
-        runJpaRequest(request -> {
-            BookingRow row = request.findRow();
-            List<String> detachedLabels = request.manager().find(Shipment.class, 1).labels;
-            request.manager().clear();
-            for (Object argument : List.of(Optional.of(row), Map.of(1, row), new BookingRow[] {row}, detachedLabels)) {
-                assertTrue(BoundEntityManagers.mayHaveEntities(new Object[] {argument}));
-            }
-            assertFalse(BoundEntityManagers.mayHaveEntities(new Object[] {null, Path.of("a"), Map.of(1, List.of(2))}));
-        });
     }
 
     @Test

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.transaction.annotation.Propagation;
@@ -45,15 +44,6 @@ abstract class EntityFixture extends DatabaseFixture {
         assertEquals(100 * bookingCount, readCounters(sailing).get(1));
         assertEquals(List.of(slotCounts),
                 plainTemplate.queryForList("SELECT slots FROM voyages ORDER BY id", Integer.class));
-    }
-
-    /** Passes while the bug in journal/bugs/BUG_NAME.md refuses action, which should commit. */
-    static void expectFalseRefusal(String bugName, String propertyName, Executable action) {
-        try {
-            assertRefused(propertyName, action);
-        } catch (AssertionError failure) {
-            throw new AssertionError("journal/bugs/" + bugName + ".md appears to be fixed", failure);
-        }
     }
 
     static void commitWork(Request request, Runnable work) {

@@ -10,7 +10,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Repeats a transaction after lock conflicts, overload and connection failures, when the node advises it. Under
@@ -22,7 +21,6 @@ public final class Retries {
     private static final int TASK_WAIT_DIVISOR = 10;
     private static final ConcurrencyLimit CONCURRENCY_LIMIT = new ConcurrencyLimit(System::nanoTime);
     private static final List<BooleanSupplier> STATE_CHECKS = new CopyOnWriteArrayList<>();
-    private static final List<Supplier<BooleanSupplier>> CHANGE_CHECKS = new CopyOnWriteArrayList<>();
 
     /** Begins one JTA or local transaction on the calling thread, and commits it or rolls it back. */
     @FunctionalInterface
@@ -40,8 +38,8 @@ public final class Retries {
     }
 
     /**
-     * For integrations. check returns whether the calling thread has objects that a JTA rollback would invalidate. If
-     * so, work that begins a JTA transaction runs once, and waits for its locks.
+     * For integrations. check returns whether the calling thread has objects that outlive an attempt, and that no
+     * rollback restores. It runs before the first attempt and after each failed one; true makes that attempt the last.
      */
     public static void addStateCheck(BooleanSupplier check) {
         STATE_CHECKS.add(check);
@@ -50,19 +48,6 @@ public final class Retries {
     /** Reverses {@link #addStateCheck}. */
     public static void removeStateCheck(BooleanSupplier check) {
         STATE_CHECKS.remove(check);
-    }
-
-    /**
-     * For integrations. check runs before the first attempt. Its result tells after a failed one whether the work has
-     * left a change that a later transaction would commit. If so, no retry follows, which could repeat that change.
-     */
-    public static void addChangeCheck(Supplier<BooleanSupplier> check) {
-        CHANGE_CHECKS.add(check);
-    }
-
-    /** Reverses {@link #addChangeCheck}. */
-    public static void removeChangeCheck(Supplier<BooleanSupplier> check) {
-        CHANGE_CHECKS.remove(check);
     }
 
     /**
@@ -108,8 +93,7 @@ public final class Retries {
         if (outer != null && !outer.isAfterCommit()) {
             return work.call();
         }
-        boolean hasEarlierState = STATE_CHECKS.stream().anyMatch(BooleanSupplier::getAsBoolean);
-        List<BooleanSupplier> changeTests = CHANGE_CHECKS.stream().map(Supplier::get).toList();
+        boolean hasEarlierState = hasThreadState();
         long backoffNanos = FIRST_BACKOFF_NANOS;
         for (boolean isRetry = false; ; isRetry = true) {
             TransactionAttempt attempt = new TransactionAttempt(startNanos, deadlineNanos);
@@ -119,7 +103,7 @@ public final class Retries {
                 return callWithPermit(limit, attempt, work);
             } catch (Exception exception) {
                 XalogException failure = attempt.findRetryableFailure(exception);
-                if (failure == null || changeTests.stream().anyMatch(BooleanSupplier::getAsBoolean)
+                if (failure == null || hasThreadState()
                         || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)
                         || !waitForRunningTasks(attempt, timeout, deadlineNanos) || !attempt.canRetry(exception)) {
                     attempt.addOmissionReason(exception);
@@ -130,6 +114,10 @@ public final class Retries {
             }
             backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
         }
+    }
+
+    private static boolean hasThreadState() {
+        return STATE_CHECKS.stream().anyMatch(BooleanSupplier::getAsBoolean);
     }
 
     private static <T, E extends Throwable> T callWithPermit(

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.transaction.TransactionExecution;
@@ -32,7 +31,6 @@ final class TransactionChecks implements DisposableBean {
     /** Not a bean, which Spring Boot would add to every manager. */
     private final TransactionExecutionListener listener = new BeginListener();
     private final BooleanSupplier retryStateCheck = () -> EarlierEntities.mayExistInThread();
-    private final Supplier<BooleanSupplier> retryChangeCheck = () -> retryStateCheck;
     /** Until then, it is unknown which sources the application has listed. */
     private volatile boolean hasCheckedBeans;
 
@@ -102,7 +100,6 @@ final class TransactionChecks implements DisposableBean {
         if (unitCheck != null) {
             unitCheck.checkBeans(beans, sourceCheck);
             Retries.addStateCheck(retryStateCheck);
-            Retries.addChangeCheck(retryChangeCheck);
         }
         hasCheckedBeans = true;
     }
@@ -146,7 +143,6 @@ final class TransactionChecks implements DisposableBean {
     @Override
     public void destroy() {
         Retries.removeStateCheck(retryStateCheck);
-        Retries.removeChangeCheck(retryChangeCheck);
         List<TransactionExecutionListener> listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
         listeners.remove(listener);
         manager.setTransactionExecutionListeners(listeners);

@@ -65,10 +65,6 @@ public final class TransactionAttempt {
         this.hasEarlierState = hasEarlierState;
     }
 
-    private boolean mayInvalidateEarlierState() {
-        return hasEarlierState && !transactions.isEmpty();
-    }
-
     /** Returns null outside {@link #callWork}. */
     public static TransactionAttempt findCurrent() {
         return CURRENT.get();
@@ -228,7 +224,7 @@ public final class TransactionAttempt {
     /** Whether a transaction other than that of xid may have committed. Its callers hold their branches' locks. */
     public boolean hasOtherCommit(XalogXid xid) {
         // Such an attempt is as final as one with a commit.
-        if (mayInvalidateEarlierState()) {
+        if (hasEarlierState) {
             return true;
         }
         ByteString globalId = xid.message().getGlobalTransactionId();
@@ -250,7 +246,7 @@ public final class TransactionAttempt {
 
     /** Returns null unless a request failed, a retry cannot fail the same way, and everything has rolled back. */
     public synchronized XalogException findRetryableFailure(Exception workFailure) {
-        boolean canRetry = failure != null && failure.isRetryable() && !mayInvalidateEarlierState()
+        boolean canRetry = failure != null && failure.isRetryable() && !hasEarlierState
                 && listOutcomes().stream().allMatch(Outcome.ROLLED_BACK::equals)
                 && transactions.values().stream().noneMatch(transaction -> transaction.hasMixedOutcome(workFailure));
         return canRetry ? failure : null;

@@ -134,7 +134,7 @@ An option marked † was rejected by argument, and not built.
 - [Fleets that resume from one memory image](java-memory-images.md)
 - [The memory of waiting requests](request-memory.md)
 - [One process for each member ID](single-process.md)
-- [A write to a store and a change to an entity have one outcome](spring-entity-changes.md)
+- [A write to a store and a change to an entity have one outcome](spring-entity-changes.md), replaced by [entities that behave as under `JpaTransactionManager`](spring-jpa-parity.md)
 - [What proves the decision of a two-phase branch](two-phase-evidence.md)
 - [An application is identified by its subjects](application-identity.md)
 - [A clock may add a refusal between two restores](dated-timelines.md)
@@ -242,6 +242,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A fleet backup replaces the only consistent cut with a fleet that is restored in part](bugs/backup-replaces-cut-with-mixed-fleet.md)
 - [A bad sector in a mirror's unused space hid its intact batches](bugs/bad-sector-hides-mirror-batches.md)
 - [A bad sector on a node with mirrors was never repaired](bugs/bad-sector-is-never-repaired.md)
+- [A booking is not retried if it looks up and changes an entity that the request already has](bugs/booking-of-earlier-entity-is-not-retried.md)
 - [With Spring Boot 3.5's pgjdbc, a cancelled wait for the standby still splits a booking](bugs/boot-driver-hides-cancelled-wait.md)
 - [A brief 404 for the newest round makes the archiver discard every chain and base, without its gap alert](bugs/brief-404-breaks-archive-chain.md)
 - [A wall clock that is briefly ahead sets `retained_age_ms` to 0 for long](bugs/brief-clock-step-zeroes-retained-age.md)
@@ -348,6 +349,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Repeated decisions that waited for an index repair blocked their whole stream](bugs/decisions-stall-behind-repair.md)
 - [Exports, salvaged rows and archives are readable by every user below a default ACL](bugs/default-acl-exposes-exports-and-archives.md)
 - [The starter's manager ignores spring.transaction.default-timeout](bugs/default-timeout-is-ignored.md)
+- [The deletion of an entity with an outdated collection, association, embeddable or converted value is refused](bugs/delete-of-outdated-entity-is-refused.md)
 - [Deleted claims of XIDs count as live until their segment is cleaned](bugs/deleted-claims-count-as-live.md)
 - [Deletes fill the smaller volume of the only mirror, and the store stops](bugs/deletes-fill-the-mirror.md)
 - [Deletes could be refused for good after the only follower's volume was filled](bugs/deletes-refused-after-follower-filled.md)
@@ -372,6 +374,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A node accepts a renewed Ed25519 certificate, with which no Java or Python client can connect](bugs/ed25519-renewal-locks-out-clients.md)
 - [An elected membership let a new member join while the removed one could still win](bugs/elected-version-lets-new-member-join.md)
 - [Any context that ends with " ..." makes a fleet restore ask for a decision](bugs/ellipsis-context-blocks-restore.md)
+- [One `save` in an `afterCommit` hook is refused if `@PreUpdate` changes an embeddable of the entity](bugs/embedded-timestamp-refuses-save-in-hook.md)
 - [A voter that is emptied during another's removal never rejoins](bugs/emptied-voter-blocks-removal.md)
 - [A JVM that restarts on an empty directory logs nothing about its predecessor's branches](bugs/empty-directory-hides-predecessors-branches.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
@@ -404,6 +407,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Conditional deletes of absent rows use up the reserve](bugs/failed-absent-deletes-consume-the-reserve.md)
 - [A failed `backup` makes a backup of 0.2.0 unreadable for 0.2.0](bugs/failed-backup-upgrades-old-backup.md)
 - [After a fallback booking, `save` writes the failed booking's value over it](bugs/failed-booking-is-saved-after-fallback.md)
+- [One sold-out order makes the starter refuse every later booking of the request](bugs/failed-booking-refuses-later-bookings.md)
+- [A failed change to an earlier entity can refuse another kind of booking in the same request](bugs/failed-change-refuses-other-kind-of-booking.md)
 - [Failed conditional deletes of existing rows use up the reserve](bugs/failed-deletes-of-existing-rows-consume-the-reserve.md)
 - [A stalled candidate could block elections for 96 s](bugs/failed-elections-extend-vote-timeout.md)
 - [A few failed exports refuse every application's snapshots for an hour, and no command releases them](bugs/failed-exports-block-snapshots.md)
@@ -521,16 +526,25 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Import dropped rows and altered values when text followed a closing quote](bugs/import-stray-quote.md)
 - [An import that is suspended during its check overwrites later updates](bugs/import-suspended-during-check-overwrites-updates.md)
 - [With JPA, an imported transaction that calls `getSession` rolls back at its prepare](bugs/imported-transaction-cannot-prepare.md)
+- [Under open-in-view, an imported transaction that calls `getSession` on the request's thread rolls back at its prepare](bugs/imported-transaction-fails-on-request-thread.md)
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
 - [With `autoCommit(false)` and an `initialSql` in the Agroal pool, recovery decides no PostgreSQL branch](bugs/initial-sql-blocks-recovery.md)
+- [Inside a `UserTransaction`, an inner booking commits the entity change of an earlier one that has failed](bugs/inner-booking-commits-failed-change.md)
 - [Each `REQUIRES_NEW` booking copies all suspended entities, so a batch job times out](bugs/inner-bookings-copy-all-entities.md)
+- [A booking that `UserTransaction` began is refused after an inner transaction has failed without any JPA call](bugs/inner-failure-refuses-outer-booking.md)
+- [Inside a `UserTransaction`, an inner flush commits the new entity of an outer booking that rolls back](bugs/inner-flush-commits-outer-insert.md)
 - [A `REQUIRES_NEW` booking that merges an entity with a new element inserts that element twice](bugs/inner-merge-inserts-child-twice.md)
 - [An inner merge inserts a new element of a lazy collection twice](bugs/inner-merge-inserts-lazy-child-twice.md)
 - [An inner merge inserts the replacement of a set element twice](bugs/inner-merge-repeats-replaced-element.md)
 - [Without xalog, an inner `save` of a suspended entity undoes that transaction's change to its own copy](bugs/inner-merge-undoes-own-change.md)
 - [An inner booking that removes a child and merges its owner fails the outer transaction](bugs/inner-removal-fails-outer-commit.md)
+- [An inner transaction is refused for a saved child of its own copy, or for a change by `@PostLoad`](bugs/inner-save-beside-saved-child-is-refused.md)
+- [A booking drops its change to an associated entity of the copy that an earlier inner `save` returned](bugs/inner-save-drops-association-change.md)
+- [A loop of inner transactions that `save` one entity of the request takes quadratic time](bugs/inner-save-loop-is-quadratic.md)
+- [The result of an inner `save` cannot read its cascading lazy collection](bugs/inner-save-result-lacks-collection.md)
 - [A booking drops its change to the entity that an earlier inner `save` returned](bugs/inner-save-returns-detached-copy.md)
 - [A `save` in a second inner transaction undoes an inner booking's update](bugs/inner-save-undoes-inner-booking.md)
+- [Without xalog, an inner transaction in a hook or a read-only one drops an unsaved child of the controller's entity](bugs/inner-transaction-drops-cascaded-child.md)
 - [Without xalog, an inner transaction drops its change to the controller's entity inside a read-only one or a hook](bugs/inner-transaction-drops-controller-change.md)
 - [An inner booking's update counts as saving the outer booking's change to an earlier entity](bugs/inner-update-hides-outer-change.md)
 - [`restore` copies nothing from a backup that lacks a segment before its intact checkpoint](bugs/intact-checkpoint-prevents-prefix-restore.md)
@@ -653,6 +667,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The loss of `log/replica` made a member a single node, and stopped a mirror](bugs/member-without-replica-file-serves-alone.md)
 - [Membership commands act on another store that has one address of the endpoint](bugs/membership-commands-change-another-store.md)
 - [If a booking merges the detached entity and changes the managed copy, the next `save` undoes the booking](bugs/merge-in-booking-lets-save-undo-it.md)
+- [An inner merge inside a read-only transaction fails the request's next writing transaction](bugs/merged-versioned-entity-fails-outer-commit.md)
 - [A catch-up from an old mirror erases an accepted loss, and recovery then splits commits](bugs/mirror-erases-accepted-loss.md)
 - [A mirror or follower exited when it lacked a file descriptor for 10 ms](bugs/mirror-exits-without-descriptors.md)
 - [A copy whose `index/` is missing receives no batch](bugs/mirror-without-index-directory-never-joins.md)
@@ -718,6 +733,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a restart behind a one-way cut, two followers elected no leader](bugs/one-way-cut-blocks-vote.md)
 - [A wrapper that reflection cannot follow hides a caught SQL error, and the booking splits](bugs/opaque-wrapper-hides-aborted-branch.md)
 - [With open-in-view, a booking commits on xalog and drops its change to an entity](bugs/open-in-view-splits-booking.md)
+- [Inside a `UserTransaction` with an unclosed result stream, an inner booking commits without its entity change](bugs/open-stream-redirects-inner-flush.md)
 - [Any application can split the transactions of an operator's certificate](bugs/operator-branches-have-no-owner.md)
 - [An operator cannot resume an application's import](bugs/operator-cannot-resume-import.md)
 - [`xalog transaction` and a restore commit a branch that its manager has rolled back under another application's certificate](bugs/operator-commit-outranks-manager-rollback.md)
@@ -738,6 +754,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A transaction that JTA began commits the entity change of a failed inner booking](bugs/outer-commit-keeps-refused-inner-change.md)
 - [The outer flush deletes an inner booking's element of a list inside an embeddable](bugs/outer-flush-undoes-embedded-collection.md)
 - [An outer flush repeats an inner merge, and undoes another request's booking](bugs/outer-flush-undoes-other-booking.md)
+- [Without xalog, an outer rollback drops a committed inner transaction's change to the controller's entity](bugs/outer-rollback-drops-inner-change.md)
 - [A transaction that loads an entity itself undoes its inner booking's update of that row](bugs/outer-transaction-undoes-inner-booking.md)
 - [An oversized `coordinator_context` waits for locks, uncounted](bugs/oversized-context-waits-for-locks.md)
 - [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
@@ -798,6 +815,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A read error during `plan-restore` hides an operator's commit](bugs/read-error-hides-operator-commit.md)
 - [The cleaner left a segment for up to six hours after a transient read error](bugs/read-errors-stop-the-cleaner.md)
 - [In a transaction begun through JTA, a `beforeCompletion` hook of a read-only scope can book without that scope's entity](bugs/read-only-completion-hook-drops-entity.md)
+- [Each transaction visits all of the request's entities, so a loop beside many is slower than in 0.3.0](bugs/read-only-entities-slow-each-transaction.md)
 - [A completion hook of a read-only transaction cannot book through `UserTransaction`](bugs/read-only-flag-refuses-jta-hook.md)
 - [A read-only PostgreSQL connection loses its half of a booking](bugs/read-only-pool-splits-booking.md)
 - [Inside a transaction that `UserTransaction` began, a booking after a read-only method commits on xalog without its entity change](bugs/read-only-scope-disables-jta-flush.md)
@@ -919,6 +937,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`--safe-to-stop` permits stopping the only member that reaches both others](bugs/safe-to-stop-ignores-cut-link.md)
 - [`--safe-to-stop` counted a voter whose index volume had stalled](bugs/safe-to-stop-misses-stalled-index-volume.md)
 - [After a rollback, a `save` of the controller's entity undoes another request's booking](bugs/save-after-rollback-undoes-other-booking.md)
+- [A `save` of the entity that an inner transaction has saved, changed and returned is refused](bugs/save-of-current-result-is-refused.md)
+- [A `save` of an inner `save`'s result undoes a later booking of that row](bugs/save-of-inner-result-undoes-booking.md)
+- [A `save` of an earlier entity undoes some updates that a booking has made with SQL](bugs/save-undoes-query-booking.md)
 - [After a `REQUIRES_NEW` booking, the controller's `save` overwrites the booking's committed row](bugs/save-undoes-requires-new-booking.md)
 - [A booking is refused for an entity change that is already saved](bugs/saved-change-refuses-booking.md)
 - [An inner transaction that adds a saved child to the controller's entity is refused](bugs/saved-child-refuses-inner-transaction.md)
@@ -926,6 +947,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A scan that waits for memory ignores `remaining_time_ms`](bugs/scan-queue-ignores-remaining-time.md)
 - [The scrub stops a replicated store if one segment is damaged on every copy](bugs/scrub-of-damaged-value-stops-the-store.md)
 - [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
+- [Only a request's first booking is retried](bugs/second-booking-is-not-retried.md)
 - [With two applications' clients of one store, Narayana replays a commit with the wrong certificate for ever](bugs/second-certificate-blocks-recovery.md)
 - [A refused second deployment in one JVM unlocks the decision log](bugs/second-class-loader-unlocks-log.md)
 - [An export exits with 0 without its file if a second one starts at its end](bugs/second-export-withdraws-finished-file.md)
@@ -1001,6 +1023,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After a group has shrunk to one voter, an expired position is retryable for ever](bugs/sole-voter-never-reports-expiry.md)
 - [After a forced removal, new clients refuse the serving survivor although most of their addresses are members](bugs/sole-voter-reports-no-members.md)
 - [On Spring Boot 4, a `REQUIRES_NEW` transaction in a completion hook fails without open-in-view](bugs/spring-7-refuses-transaction-in-hook.md)
+- [An SQL `COMMIT` inside a booking commits its PostgreSQL half alone, and some uses of `ROLLBACK` are not detected](bugs/sql-commit-commits-database-half.md)
 - [An SQL `ROLLBACK` inside a booking lets its xalog half commit alone](bugs/sql-rollback-splits-booking.md)
 - [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
 - [A start restored the copy of a batch that an earlier recovery had discarded](bugs/stale-copy-is-restored.md)
@@ -1065,6 +1088,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Narayana's TransactionalDriver lends a PostgreSQL connection that is still in a transaction](bugs/transactional-driver-splits-bookings.md)
 - [With TransactionalDriver and MySQL, an acknowledged booking loses its row](bugs/transactional-driver-splits-mysql-bookings.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
+- [A `save` of a suspended or detached entity is refused if the database has transformed a value that the request wrote](bugs/transformed-value-refuses-save.md)
 - [A transient read error makes `restore` drop commits of an intact backup](bugs/transient-read-error-truncates-restore.md)
 - [A plan rolls back a Java branch whose truncated context omits a sibling outside the archive](bugs/truncated-context-hides-unarchived-sibling.md)
 - [A node did not fetch a truncated segment from its mirror](bugs/truncated-sealed-segment-is-not-repaired.md)
@@ -1101,6 +1125,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
 - [`plan-restore --until` ignores a named time zone](bugs/until-ignores-time-zone.md)
 - [A commit on two healthy stores waits for a silent store that it does not use](bugs/unused-silent-store-stalls-commit.md)
+- [An update of an association, or of an entity with a generated value, is refused although the outdated column is in another table](bugs/update-of-other-table-is-refused.md)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
 - [An upgraded group forgets its first vote after a fleet restore](bugs/upgrade-forgets-first-vote.md)

@@ -1,5 +1,7 @@
 # A write to a store and a change to an entity have one outcome
 
+[This design was removed](spring-jpa-parity.md). Commit 4f113357 has its code and tests.
+
 ## The problem
 
 [Joining the request's `EntityManager`](bugs/open-in-view-splits-booking.md) to each transaction fixed open-in-view, and moved the split elsewhere. A model tester lost entity changes [after a rollback](bugs/xalog-rollback-detaches-entities.md) and [under `REQUIRES_NEW`](bugs/requires-new-booking-drops-entity.md). In both, the application holds an entity that the committing transaction does not manage, and JPA ignores it without an error.

@@ -23,6 +23,7 @@
     <module>atomikos</module>
     <module>manager-tests</module>
     <module>spring-boot-starter</module>
+    <module>spring-boot-4-tests</module>
     <module>example</module>
     <module>benchmark</module>
     <module>record-check</module>
@@ -33,6 +34,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <agroal.version>3.2</agroal.version>
     <grpc.version>1.85.1</grpc.version>
+    <junit.version>5.14.5</junit.version>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- Generated code refuses an older runtime, which an application's dependency management may select. -->
     <protoc.version>4.33.2</protoc.version>
@@ -142,7 +144,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>5.14.5</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,6 +1,6 @@
 # A booking is not retried if it looks up and changes an entity that the request already has
 
-Status: open
+Status: closed; a [stated limit](../../docs/spring-boot.md#retries)
 Rank: 4
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Tried:** Retrying if the first attempt had not reached the entity. The caller's stale instance then [overwrote the booking](retry-lets-save-undo-booking.md), so that was undone.
 - **Workaround:** Let the controller load only IDs, or disable open-in-view.
 - **Test:** The expected failure `EntityChangeTest.knownBugBookingThatFindsAnEarlierProxyIsNotRetried`.
+- **Resolution:** One attempt beside an earlier entity is a rule since [the removal of the entity tracking](../spring-jpa-parity.md). The caller gets the failure, as it does without xalog, and nothing is split. `EarlierEntityTest` asserts it.

@@ -1,6 +1,6 @@
 # The deletion of an entity with an outdated collection, association, embeddable or converted value is refused
 
-Status: open
+Status: fixed
 Rank: 4
 Scripts: none
 
@@ -11,3 +11,4 @@ Scripts: none
 - **What remains:** An outdated collection, association or embeddable. The merged references decide to which rows the deletion cascades, so an exemption could delete a row that a booking has assigned elsewhere. The deletion of a managed instance is also refused if its map is outdated, and any deletion if a converted value without `equals` is.
 - **Workaround:** Call `deleteById`, or `refresh` a managed instance first.
 - **Test:** `OutdatedEntityExemptionTest.outdatedEntityMayBeDeleted`, with `deletionDoesNotExemptARowThatIsInsertedAgain` and `softDeletionKeepsABookingsUpdate` for the limits. The rest has `knownBugDeletionOfAnEntityWithAnOutdatedCollectionIsRefused`.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

@@ -1,6 +1,6 @@
 # One `save` in an `afterCommit` hook is refused if `@PreUpdate` changes an embeddable of the entity
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Options that lost, by reading:** Exempting the embeddable would hide a change to its other fields. No fix was tried.
 - **Workaround:** Load the entity inside the hook's transaction, or use `@TransactionalEventListener`.
 - **Test:** `OutdatedEntityExemptionTest.knownBugMergeInAHookWithAnEmbeddedTimestampIsRefused`.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

@@ -1,6 +1,6 @@
 # One sold-out order makes the starter refuse every later booking of the request
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: entities/failed-booking-refuses-later-bookings
 
@@ -11,3 +11,4 @@ Scripts: entities/failed-booking-refuses-later-bookings
 - **Why restoring the baseline is unsafe:** In run A, the later booking assigns the failed value again, and the starter must have restored the old one to see that. In run B, it copies the value from the object into its own copy, or into a store, and must read the failed one. Both are equal until that access, which the starter cannot see. B would commit a wrong value, which is worse than this refusal.
 - **Workaround:** Let the controller load only IDs, or disable open-in-view.
 - **Test:** The expected failure `EntityChangeTest.knownBugFailedBookingRefusesThoseOfOtherRows`.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

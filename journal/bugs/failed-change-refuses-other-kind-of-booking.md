@@ -1,6 +1,6 @@
 # A failed change to an earlier entity can refuse another kind of booking in the same request
 
-Status: open
+Status: fixed
 Rank: 4
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Tried:** Excusing the change by the transactions' events. That [accepted run B](excused-change-splits-manual-retry.md), and was undone.
 - **Workaround:** Let the controller load only IDs, or disable open-in-view.
 - **Test:** In `EntityChangeTest`, the expected failures `knownBugFailedChangeThroughAReferenceRefusesAnotherKindOfBooking` and `knownBugFailedChangeToAFoundEntityRefusesAnotherKindOfBooking`.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

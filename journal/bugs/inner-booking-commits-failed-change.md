@@ -1,6 +1,6 @@
 # Inside a `UserTransaction`, an inner booking commits the entity change of an earlier one that has failed
 
-Status: open
+Status: closed; refused
 Rank: 2
 Scripts: none
 
@@ -9,3 +9,4 @@ Scripts: none
 - **Cause:** By reading: all three transactions use one `EntityManager`, which keeps the failed change. `UnflushedEntityCheck` refuses a later flush only of an entity that is dirty when that transaction begins, which excludes a flushed change and a queued insertion.
 - **Fix:** No fix has been tried.
 - **Test:** `UserTransactionEntityTest.knownBugInnerBookingCommitsTheFlushedChangeOfAFailedOne` is an expected failure.
+- **Resolution:** Since [the removal of the entity tracking](../spring-jpa-parity.md), `getSession` throws in the outer transaction, and the inner one does not begin. `UserTransactionEntityTest.sessionBesideAnEntityManagerIsRefused` and `innerTransactionWithTheOuterEntityManagerIsRefused` replace the test named above.

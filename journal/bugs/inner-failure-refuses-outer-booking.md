@@ -1,6 +1,6 @@
 # A booking that `UserTransaction` began is refused after an inner transaction has failed without any JPA call
 
-Status: open
+Status: closed; refused
 Rank: 3
 Scripts: none
 
@@ -9,3 +9,4 @@ Scripts: none
 - **Cause:** By reading: `EntityChangeCheck` counts the entities as detached by the inner rollback. But the outer `EntityManager` still manages them, because without xalog the same change commits, as `outerChangeCommitsAfterAnInnerFailureWithoutEntities` shows.
 - **Fix:** No fix has been tried.
 - **Test:** `UserTransactionEntityTest.knownBugInnerFailureWithoutEntitiesRefusesTheOuterBooking` is an expected failure.
+- **Resolution:** Since [the removal of the entity tracking](../spring-jpa-parity.md), `getSession` throws in the outer transaction, and the inner one does not begin. `UserTransactionEntityTest.sessionBesideAnEntityManagerIsRefused` and `innerTransactionWithTheOuterEntityManagerIsRefused` replace the test named above.

@@ -1,6 +1,6 @@
 # Inside a `UserTransaction`, an inner flush commits the new entity of an outer booking that rolls back
 
-Status: open
+Status: closed; refused
 Rank: 2
 Scripts: none
 
@@ -9,3 +9,4 @@ Scripts: none
 - **Cause:** By reading: both transactions use one `EntityManager`. `UnflushedEntityCheck.captureOuterChanges` records only changed entities, and not queued insertions or removals, so its check misses that the inner transaction has flushed one.
 - **Fix:** No fix has been tried.
 - **Test:** `UserTransactionEntityTest.knownBugInnerFlushCommitsTheInsertOfAnOuterBooking` is an expected failure.
+- **Resolution:** Since [the removal of the entity tracking](../spring-jpa-parity.md), `getSession` throws in the outer transaction, and the inner one does not begin. `UserTransactionEntityTest.sessionBesideAnEntityManagerIsRefused` and `innerTransactionWithTheOuterEntityManagerIsRefused` replace the test named above.

@@ -1,6 +1,6 @@
 # An inner transaction is refused for a saved child of its own copy, or for a change by `@PostLoad`
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Options that lost, by reading:** Ignoring inverse lists in the first check would let the merge delete the child under `orphanRemoval`. No fix was tried.
 - **Workaround:** Load the entity inside the inner transaction, and change only that copy.
 - **Test:** `CollectionChangeTest.knownBugInnerMergeAfterASavedElementOfItsOwnCopyIsRefused`. The callback has no test.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

@@ -1,6 +1,6 @@
 # A booking drops its change to an associated entity of the copy that an earlier inner `save` returned
 
-Status: open
+Status: closed; a [stated limit](../../docs/spring-boot.md#jpa-entities), with the same result without xalog
 Rank: 2
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **What failed:** Tracking the results of merges was built for this loss, and covers only them. Tracking each entity to which a result refers was not tried, for lack of time.
 - **Workaround:** Load the entity inside the booking.
 - **Test:** `InnerUpdateTest.knownBugBookingDropsItsChangeToAnAssociationOfTheResultOfAnInnerMerge`. The forms with a collection have no test.
+- **Resolution:** JPA does the same under `JpaTransactionManager`, and since [the removal of the entity tracking](../spring-jpa-parity.md) the starter corrects no form of it. `JpaComparisonTest` replaces the tests named above.

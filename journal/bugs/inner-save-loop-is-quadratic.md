@@ -1,6 +1,6 @@
 # A loop of inner transactions that `save` one entity of the request takes quadratic time
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Options that lost, by reading:** Keeping only a row's latest results would let a booking drop its change to an older one.
 - **Workaround:** Load the entity inside each step, and change that copy.
 - **Test:** `InnerMergeResultTest.knownBugEachInnerMergeOfOneEntityAddsATrackedState`.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

@@ -1,6 +1,6 @@
 # The result of an inner `save` cannot read its cascading lazy collection
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Tried and undone:** In e7758475, `loadCopy` loaded with Hibernate's fetch profile for a merge. The tester's four programs then passed under Hibernate 6.6 and 7.4. But the starter does not track the fetched elements. In the tester's runs, a later `save` of the result silently undid a booking's change to its own copy of an element, and a booking dropped its change to a fetched element. A fix must track those elements too.
 - **Workaround:** Read the collection before the `save`.
 - **Test:** `SuspendedMergeTest.knownBugResultOfAnInnerMergeLacksItsCascadingCollection`.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

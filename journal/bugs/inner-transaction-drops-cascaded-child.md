@@ -1,6 +1,6 @@
 # Without xalog, an inner transaction in a hook or a read-only one drops an unsaved child of the controller's entity
 
-Status: open
+Status: closed; a [stated limit](../../docs/spring-boot.md#jpa-entities), with the same result without xalog
 Rank: 2
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **What failed:** Refusing each change to such an association, in 423dabba, also refused the ordinary program that saves the child. Exempting only the children that the transaction has inserted was not tried, for lack of time.
 - **Workaround:** `save` the child, or load the parent inside the inner transaction.
 - **Test:** `InnerUpdateTest.knownBugHookDropsAnUnsavedChildOfTheControllersEntity`.
+- **Resolution:** JPA does the same under `JpaTransactionManager`, and since [the removal of the entity tracking](../spring-jpa-parity.md) the starter corrects no form of it. `JpaComparisonTest` replaces the tests named above.

@@ -1,6 +1,6 @@
 # An inner merge inside a read-only transaction fails the request's next writing transaction
 
-Status: open
+Status: closed; a [stated limit](../../docs/spring-boot.md#jpa-entities), with the same result without xalog
 Rank: 3
 Scripts: none
 
@@ -13,3 +13,4 @@ Scripts: none
 - **Options that lost, by reading:** A refresh after the inner commit fails for a cascaded new element, and detaching the instance drops later changes to it. Refusing these merges too would stop the requests that have no later transaction.
 - **Workaround:** Load the entity inside the inner transaction, or refresh it before the next one.
 - **Test:** `EarlierEntityTest.innerMergeOfAChangedVersionedEntityIsRefused` and `innerMergeOfANewElementIsRefused`. The rest has `SuspendedMergeTest.knownBugMergeInsideAReadOnlyTransactionFailsTheNextWritingOne`.
+- **Resolution:** JPA does the same under `JpaTransactionManager`, and since [the removal of the entity tracking](../spring-jpa-parity.md) the starter corrects no form of it. `JpaComparisonTest` replaces the tests named above.

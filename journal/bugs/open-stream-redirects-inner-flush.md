@@ -1,6 +1,6 @@
 # Inside a `UserTransaction` with an unclosed result stream, an inner booking commits without its entity change
 
-Status: open
+Status: closed; refused
 Rank: 2
 Scripts: none
 
@@ -9,3 +9,4 @@ Scripts: none
 - **Cause:** Inferred, and not traced: both transactions use one `EntityManager`, which keeps its connection while a result set is open. The inner flush then runs in the outer branch.
 - **Fix:** No fix has been tried.
 - **Test:** `UserTransactionEntityTest.knownBugOpenStreamSendsAnInnerFlushToTheOuterConnection` is an expected failure.
+- **Resolution:** Since [the removal of the entity tracking](../spring-jpa-parity.md), `getSession` throws in the outer transaction, and the inner one does not begin. `UserTransactionEntityTest.sessionBesideAnEntityManagerIsRefused` and `innerTransactionWithTheOuterEntityManagerIsRefused` replace the test named above.

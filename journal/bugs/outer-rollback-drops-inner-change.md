@@ -1,6 +1,6 @@
 # Without xalog, an outer rollback drops a committed inner transaction's change to the controller's entity
 
-Status: open
+Status: closed; a [stated limit](../../docs/spring-boot.md#jpa-entities), with the same result without xalog
 Rank: 2
 Scripts: none
 
@@ -11,3 +11,4 @@ Scripts: none
 - **Tried and undone:** `checkControllerEntities` also ran for an `EntityManager` that a writing outer transaction will flush, by removing its condition `manager.owner == null`. On real processes, the inner transaction of this bug was then refused before its commit. But so was the same program with an outer commit, which 0.3.0 and the current code both save, and 6 of the 1,020 correct programs among 1,500 random ones. The two programs are identical until after the inner commit, so no refusal there can separate them.
 - **Workaround:** Load the entity inside the inner transaction.
 - **Test:** `InnerUpdateTest.knownBugOuterRollbackDropsAnInnerChangeToTheControllersEntity`.
+- **Resolution:** JPA does the same under `JpaTransactionManager`, and since [the removal of the entity tracking](../spring-jpa-parity.md) the starter corrects no form of it. `JpaComparisonTest` replaces the tests named above.

@@ -1,6 +1,6 @@
 # Each transaction visits all of the request's entities, so a loop beside many is slower than in 0.3.0
 
-Status: open, in part
+Status: fixed
 Rank: 4
 Scripts: none
 
@@ -11,3 +11,4 @@ Scripts: none
 - **Measured:** On a machine with a load average near 100, one run took 5.1 s without the fix, and two took 2.9 s and 2.1 s with it. These figures only rank the two.
 - **Still open:** Each transaction visits every entity of the request when it begins, so the tester's script still exceeds its threshold. No test shows that part.
 - **Test:** `InnerUpdateTest.recordingOfLazyLoadsBuildsNoMapOfReadOnlyEntities` counts allocated bytes. It failed without the fix, with 90 for each entity.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

@@ -1,6 +1,6 @@
 # A `save` of the entity that an inner transaction has saved, changed and returned is refused
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Tried, and undone:** 6aeb52f7 skipped the properties in which the merge's target is marked as outdated. Nothing else compares them with the row, so a model tester's `save` then undid a booking in 9 of 9 programs, and in none without that commit. Comparing them with a read of the row is untried.
 - **Workaround:** `refresh` the controller's entity and change that one, or make both changes in one transaction.
 - **Test:** `InnerMergeResultTest.knownBugMergeOfTheCurrentResultOfAnInnerMergeIsRefused`. The form with a booking has no test.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

@@ -1,6 +1,6 @@
 # A `save` of an inner `save`'s result undoes a later booking of that row
 
-Status: open
+Status: closed; a [stated limit](../../docs/spring-boot.md#jpa-entities), with the same result without xalog
 Rank: 2
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Left to try:** Reading the row before such a merge. No fix has been tried.
 - **Workaround:** `@Version`.
 - **Test:** `InnerMergeResultTest.knownBugMergeOfTheResultOfAnInnerMergeUndoesAConcurrentUpdate`.
+- **Resolution:** JPA does the same under `JpaTransactionManager`, and since [the removal of the entity tracking](../spring-jpa-parity.md) the starter corrects no form of it. `JpaComparisonTest` replaces the tests named above.

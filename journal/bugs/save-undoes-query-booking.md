@@ -1,6 +1,6 @@
 # A `save` of an earlier entity undoes some updates that a booking has made with SQL
 
-Status: open
+Status: closed; a [stated limit](../../docs/spring-boot.md#jpa-entities), with the same result without xalog
 Rank: 2
 Scripts: none
 
@@ -15,3 +15,4 @@ Scripts: none
 - **Options that lost:** By reading: a comparison of every column refuses each entity whose time a trigger has set. Reading each row before and after the booking has no such error, but costs two statements for each suspended entity in each inner booking.
 - **Workaround:** `refresh` the entity after the booking.
 - **Test:** In `EarlierEntityTest`, `mergeThatWouldUndoABookingsStatementIsRefused` and `updateAfterAnInnerBookingsStatementNeedsARefresh` failed without the fix, as did `InnerUpdateTest.mergeAfterARollbackDoesNotUndoAStatementOfItsOwnBooking`. The expected failure is `knownBugUpdateUndoesAStatementOfItsOwnEntityManager`.
+- **Resolution:** JPA does the same under `JpaTransactionManager`, and since [the removal of the entity tracking](../spring-jpa-parity.md) the starter corrects no form of it. `JpaComparisonTest` replaces the tests named above.

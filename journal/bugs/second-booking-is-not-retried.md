@@ -1,6 +1,6 @@
 # Only a request's first booking is retried
 
-Status: open
+Status: closed; a [stated limit](../../docs/spring-boot.md#retries)
 Rank: 4
 Scripts: starter/second-booking-is-not-retried
 
@@ -13,3 +13,4 @@ Scripts: starter/second-booking-is-not-retried
 - **Test:** The expected failure `EntityChangeTest.knownBugBookingIsNotRetriedBesideAnUnchangedEarlierEntity`.
 
 The same holds for `Retries` beside an earlier entity. With 16 clients on one sailing, a model tester saw 28 to 269 of 320 such bookings fail, and none with 0.3.0.
+- **Resolution:** One attempt beside an earlier entity is a rule since [the removal of the entity tracking](../spring-jpa-parity.md). The caller gets the failure, as it does without xalog, and nothing is split. `EarlierEntityTest` asserts it.

@@ -1,6 +1,6 @@
 # An SQL `COMMIT` inside a booking commits its PostgreSQL half alone, and some uses of `ROLLBACK` are not detected
 
-Status: open
+Status: closed; a [stated limit](../../docs/java-two-phase.md), with the same result without xalog
 Rank: 1
 Scripts: none
 
@@ -12,3 +12,4 @@ Scripts: none
 - **Not tried:** A wrapper of each connection with its own SQL parser, or a replacement of the driver's private `QueryExecutor`.
 - **What limits the harm:** After a detected statement, [`commit()` reports a mixed outcome and no retry follows](ended-branch-reported-as-rollback.md). `rollback()` still returns normally, and synchronizations get `STATUS_ROLLEDBACK`. By reading, a transaction is still reported as rolled back, and may be retried, if it has no xalog branch yet, if its timeout ends it under Narayana, or if an SQL error follows the statement.
 - **Test:** `DatabaseStatementTest.knownBugTransactionControlStatementSplitsTheBooking`.
+- **Resolution:** The application ends its own branch, and stock Narayana with two PostgreSQL servers splits the same program ([spring-jpa-parity.md](../spring-jpa-parity.md)). The part that was xalog's is refused: pgjdbc before 42.7.13. `DatabaseStatementTest.driverThatHidesARollbackStatementIsRefused` covers that, and `transactionControlStatementSplitsTheBookingAsDocumented` replaces the expected failure.

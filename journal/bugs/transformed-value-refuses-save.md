@@ -1,6 +1,6 @@
 # A `save` of a suspended or detached entity is refused if the database has transformed a value that the request wrote
 
-Status: open
+Status: fixed
 Rank: 3
 Scripts: none
 
@@ -10,3 +10,4 @@ Scripts: none
 - **Options that lost, by reading:** Ignoring such a column lets the merge undo another booking. Reading each row after its write costs a statement in every transaction. No fix was tried.
 - **Workaround:** Load the entity inside the transaction that changes it.
 - **Test:** `OutdatedEntityExemptionTest.knownBugMergeOfAValueThatItsColumnTransformsIsRefused`.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

@@ -1,6 +1,6 @@
 # An update of an association, or of an entity with a generated value, is refused although the outdated column is in another table
 
-Status: open
+Status: fixed
 Rank: 4
 Scripts: none
 
@@ -11,3 +11,4 @@ Scripts: none
 - **What remains:** The update event does not name its tables. So there is no exemption where a version or a generated value may add a table, nor for an association or embeddable, whose tables the check does not derive. A wrong guess would lose an update.
 - **Workaround:** `refresh` the entity after the inner transaction, or add `@DynamicUpdate`.
 - **Test:** `OutdatedEntityExemptionTest.updateIsRefusedOnlyInATableWithAnOutdatedColumn`. The rest has `knownBugUpdateOfAnAssociationInAnotherTableIsRefused`.
+- **Resolution:** The check that caused it went with [the removal of the entity tracking](../spring-jpa-parity.md). `JpaComparisonTest` replaces the tests named above; the trigger itself was not run again.

@@ -3,13 +3,16 @@ package io.xalog.spring;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.ResourceHolderSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
@@ -31,7 +34,7 @@ record BoundEntityManagers(PersistenceUnitCheck unitCheck) {
             if (OptionalLibraries.HAS_HIBERNATE) {
                 HibernateSessions.completeDelayedRollback(manager);
             }
-            if (hasSuspendedTransaction(transaction) || manager.isJoinedToTransaction()) {
+            if (readSuspendedField(transaction, "suspendedResources") != null || manager.isJoinedToTransaction()) {
                 throw new IllegalTransactionStateException("this transaction would share its EntityManager with a"
                         + " suspended one that Spring did not begin" + ADVICE);
             }
@@ -39,7 +42,11 @@ record BoundEntityManagers(PersistenceUnitCheck unitCheck) {
     }
 
     /** Must follow Spring's begin. Spring then also suspends each with the transaction, and clears it at a rollback. */
-    void joinTransaction() {
+    void joinTransaction(TransactionExecution transaction) {
+        if (OptionalLibraries.HAS_HIBERNATE) {
+            Stream.concat(listHolders().values().stream(), streamSuspendedHolders(transaction))
+                    .forEach(BoundEntityManagers::disableAutomaticJoin);
+        }
         listHolders().keySet().forEach(
                 factory -> EntityManagerFactoryUtils.doGetTransactionalEntityManager(factory, null, true));
     }
@@ -57,20 +64,43 @@ record BoundEntityManagers(PersistenceUnitCheck unitCheck) {
         }
     }
 
-    /** Spring has no getter. Its outer object also exists if only synchronizations are suspended. */
-    private static boolean hasSuspendedTransaction(TransactionExecution transaction) {
+    private static void disableAutomaticJoin(EntityManagerHolder holder) {
+        try {
+            HibernateSessions.disableAutomaticJoin(holder.getEntityManager());
+        } catch (IllegalStateException emptyHolder) {
+            // Spring 7 removes a transaction's own EntityManager from its holder before the afterCommit hooks.
+        }
+    }
+
+    /** Spring has no getters. Returns null if the begin of transaction has suspended nothing. */
+    private static Object readSuspendedField(TransactionExecution transaction, String name) {
         return transaction instanceof DefaultTransactionStatus status && status.getSuspendedResources() != null
-                && new DirectFieldAccessor(status.getSuspendedResources())
-                        .getPropertyValue("suspendedResources") != null;
+                ? new DirectFieldAccessor(status.getSuspendedResources()).getPropertyValue(name) : null;
+    }
+
+    /** Includes those of a scope without a transaction, as with SUPPORTS, for which Spring calls no listener. */
+    private Stream<EntityManagerHolder> streamSuspendedHolders(TransactionExecution transaction) {
+        if (!(readSuspendedField(transaction, "suspendedSynchronizations") instanceof List<?> synchronizations)) {
+            return Stream.empty();
+        }
+        return synchronizations.stream().filter(ResourceHolderSynchronization.class::isInstance)
+                .map(DirectFieldAccessor::new)
+                .filter(fields -> isCheckedHolder(
+                        fields.getPropertyValue("resourceKey"), fields.getPropertyValue("resourceHolder")))
+                .map(fields -> (EntityManagerHolder) fields.getPropertyValue("resourceHolder"));
     }
 
     /** A subclass of the holder belongs to Hibernate's native API, whose flush mode Spring sets at its own join. */
+    private boolean isCheckedHolder(Object key, Object value) {
+        return key instanceof EntityManagerFactory && value.getClass() == EntityManagerHolder.class
+                && !unitCheck.isSkipped(key);
+    }
+
     private Map<EntityManagerFactory, EntityManagerHolder> listHolders() {
         Map<EntityManagerFactory, EntityManagerHolder> holders = new HashMap<>();
         TransactionSynchronizationManager.getResourceMap().forEach((key, value) -> {
-            if (key instanceof EntityManagerFactory factory && value.getClass() == EntityManagerHolder.class
-                    && !unitCheck.isSkipped(factory)) {
-                holders.put(factory, (EntityManagerHolder) value);
+            if (isCheckedHolder(key, value)) {
+                holders.put((EntityManagerFactory) key, (EntityManagerHolder) value);
             }
         });
         return holders;

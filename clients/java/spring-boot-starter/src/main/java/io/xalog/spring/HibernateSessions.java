@@ -6,6 +6,7 @@ import org.hibernate.HibernateException;
 import org.hibernate.collection.spi.PersistentCollection;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.resource.transaction.backend.jta.internal.JtaTransactionCoordinatorImpl;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.util.ObjectUtils;
 
 /** The state of an EntityManager that JPA's API does not expose. Requires Hibernate. */
@@ -36,6 +37,17 @@ final class HibernateSessions {
 
     static boolean isUnloadedCollection(Object value) {
         return value instanceof PersistentCollection<?> collection && !collection.wasInitialized();
+    }
+
+    /**
+     * Hibernate would join manager to whichever transaction the thread has at a lazy load, and flush or clear it with
+     * that one, even while Spring has suspended it. Spring joins it explicitly. There is no setter.
+     */
+    static void disableAutomaticJoin(EntityManager manager) {
+        SessionImplementor session = findSession(manager);
+        if (session != null && session.getTransactionCoordinator() instanceof JtaTransactionCoordinatorImpl jta) {
+            new DirectFieldAccessor(jta).setPropertyValue("autoJoinTransactions", false);
+        }
     }
 
     /**

@@ -62,7 +62,7 @@ final class TransactionChecks implements DisposableBean {
                 if (entityManagers != null) {
                     registry.putResource(TransactionChecks.this, true);
                     EarlierEntities.watchTransaction();
-                    entityManagers.joinTransaction();
+                    entityManagers.joinTransaction(transaction);
                 }
             } catch (RuntimeException failure) {
                 TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {

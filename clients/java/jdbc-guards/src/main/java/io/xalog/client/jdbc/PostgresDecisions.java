@@ -32,7 +32,6 @@ public final class PostgresDecisions {
             + " set_config('statement_timeout', ?, false), set_config('role', ?, false)";
     private static final String UNSAFE_SETTING_SQL = """
             SELECT CASE WHEN has_standby AND current_setting('client_min_messages') = 'error' THEN 'messages'
-                WHEN has_standby AND ? = 'true' THEN 'driver'
                 WHEN pg_backend_pid()::text = ? THEN 'none'
                 ELSE 'pooler' END
             FROM (SELECT current_setting('synchronous_standby_names') <> '' AS has_standby) AS server""";
@@ -71,17 +70,10 @@ public final class PostgresDecisions {
         if (connection == null) {
             return;
         }
-        // The release that begins a branch at its start also keeps the warnings of XA calls.
-        String hidesWarnings = String.valueOf(
-                !PostgresBranches.listDriverResources(resource).allMatch(PostgresTransactions::beginsAtStart));
         boolean hasTimeout = PostgresBranches.setXaCallTimeout(resource);
         try {
-            String result = readRow(connection, UNSAFE_SETTING_SQL, hidesWarnings, getLoginProcessId(connection))[0];
+            String result = readRow(connection, UNSAFE_SETTING_SQL, getLoginProcessId(connection))[0];
             switch (result.equals("pooler") ? readRow(connection, UNSAFE_POOLER_SETTING_SQL)[0] : result) {
-                case "driver" -> throw UnsupportedResources.buildRefusal(
-                        "pgjdbc before 42.7.13 beside a synchronous PostgreSQL standby",
-                        "it hides that a prepare or commit has not reached the standby",
-                        "pgjdbc 42.7.13 or newer (in Spring Boot, set the property postgresql.version)");
                 case "messages" -> throw UnsupportedResources.buildRefusal(
                         "client_min_messages=error beside a synchronous PostgreSQL standby",
                         "it hides that a prepare or commit has not reached the standby", "client_min_messages=warning");

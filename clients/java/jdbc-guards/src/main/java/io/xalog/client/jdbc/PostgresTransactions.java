@@ -27,16 +27,24 @@ public final class PostgresTransactions {
     /** Throws IllegalStateException if resource has a branch whose connection is outside a transaction. */
     public static void checkNotIdle(XAResource resource) {
         if (PostgresBranches.listDriverResources(resource).anyMatch(driver -> !PostgresBranches.hasNoBranch(driver)
-                && listConnections(driver).anyMatch(connection -> hasState(connection, "IDLE"))
-                && beginsAtStart(driver))) {
+                && listConnections(driver).anyMatch(connection -> hasState(connection, "IDLE")))) {
             throw buildRefusal();
         }
     }
 
-    /** Before 42.7.13, pgjdbc disables autoCommit instead, so a branch is idle until its first statement. */
-    static boolean beginsAtStart(XAResource driver) {
-        return Stream.of(driver.getClass().getDeclaredFields())
-                .noneMatch(field -> field.getName().equals("localAutoCommitMode"));
+    /**
+     * Throws IllegalStateException before pgjdbc 42.7.13. Those versions disable autoCommit instead of sending BEGIN,
+     * so an unused branch and an ended one are both idle. They also discard the warning of a cancelled wait for a
+     * standby. Unlike the version string, the field survives a relocation of the driver.
+     */
+    static void checkDriverVersion(XAResource resource) {
+        if (PostgresBranches.listDriverResources(resource)
+                .flatMap(driver -> Stream.of(driver.getClass().getDeclaredFields()))
+                .anyMatch(field -> field.getName().equals("localAutoCommitMode"))) {
+            throw UnsupportedResources.buildRefusal("pgjdbc before 42.7.13",
+                    "it hides an SQL COMMIT or ROLLBACK that has ended the branch",
+                    "pgjdbc 42.7.13 or newer (in Spring Boot, set the build property postgresql.version to 42.7.15)");
+        }
     }
 
     /**

@@ -34,6 +34,7 @@ public final class SupportedResources {
         if (resource == null || ManagerAdapter.isXalogResource(resource)) {
             return;
         }
+        PostgresTransactions.checkDriverVersion(resource);
         PostgresBranches.checkNotReadOnly(resource);
         PostgresTransactions.checkNotIdle(resource);
         // A pool that enlists the driver's own resource shows only as a listener of its connection.

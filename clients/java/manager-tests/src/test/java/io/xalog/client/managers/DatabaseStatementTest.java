@@ -3,9 +3,11 @@ package io.xalog.client.managers;
 import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.client.managers.ApplicationFixture.assertContains;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.testing.PostgresServer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,10 +86,9 @@ class DatabaseStatementTest extends DatabaseFixture {
     @CsvSource({"NARAYANA,create-agroal-pool begin write-node borrow-from-agroal insert sql:COMMIT",
         "ATOMIKOS,begin write-node borrow-from-atomikos insert sql:COMMIT",
         "ATOMIKOS,begin write-node borrow-from-atomikos insert sql:ROLLBACK~AND~CHAIN"})
-    void knownBugTransactionControlStatementSplitsTheBooking(Manager manager, String steps) throws Exception {
+    void transactionControlStatementSplitsTheBookingAsDocumented(Manager manager, String steps) throws Exception {
         runSteps(manager, steps + " commit", "");
-        List<Long> counters = readCounters();
-        expectFailure("sql-commit-commits-database-half", () -> assertEquals(counters.get(0), counters.get(1)));
+        assertEquals(steps.endsWith("COMMIT") ? List.of(0L, 1L) : List.of(1L, 0L), readCounters());
     }
 
     @ParameterizedTest
@@ -100,6 +101,34 @@ class DatabaseStatementTest extends DatabaseFixture {
                 + " insert sql:SAVEPOINT~first insert catch-sql-error sql:ROLLBACK~TO~first commit",
                 urlParameters == null ? "" : urlParameters));
         assertEquals(List.of(1L, 1L), readCounters());
+    }
+
+    /** The module's pom.xml copies the newest version that is refused, and the oldest that is accepted. */
+    private void selectDriver(String version) {
+        precedingJar = Path.of("target/postgresql-" + version + ".jar").toAbsolutePath();
+        assertTrue(Files.exists(precedingJar), precedingJar + " is missing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NARAYANA,create-agroal-pool begin write-node borrow-from-agroal",
+        "ATOMIKOS,begin write-node borrow-from-atomikos"})
+    void driverThatHidesARollbackStatementIsRefused(Manager manager, String steps) throws Exception {
+        selectDriver("42.7.12");
+        String result = runSteps(manager, steps + " insert commit", "");
+        assertContains("use pgjdbc 42.7.13 or newer (in Spring Boot, set the build property postgresql.v", result);
+        assertEquals(List.of(0L, 0L), readCounters());
+        assertEquals(0, countInDoubtBranches());
+
+        selectDriver("42.7.13");
+        assertContains(ENDED_BRANCH_TEXT, runSteps(manager, steps + " insert sql:ROLLBACK commit", ""));
+        assertEquals(List.of(0L, 0L), readCounters());
+    }
+
+    @Test
+    void transactionWithoutXalogMayUseAnOldDriver() throws Exception {
+        selectDriver("42.7.12");
+        assertEquals("ok", runSteps("create-agroal-pool begin borrow-from-agroal insert commit"));
+        assertEquals(List.of(0L, 1L), readCounters());
     }
 
     @Test

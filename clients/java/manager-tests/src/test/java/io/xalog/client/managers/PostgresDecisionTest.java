@@ -3,10 +3,8 @@ package io.xalog.client.managers;
 import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -50,12 +48,6 @@ class PostgresDecisionTest extends DatabaseFixture {
     private void startSteps(Manager manager, String steps) throws Exception {
         jvm = startJvm(
                 DatabaseProcess.class, List.of(manager.name(), postgres.getJdbcUrl(), node.getEndpoint(), steps));
-    }
-
-    /** The version that Spring Boot 3.5 selects. The module's pom.xml copies it. */
-    private void selectOldDriver() {
-        precedingJar = Path.of("target/postgresql-42.7.11.jar").toAbsolutePath();
-        assertTrue(Files.exists(precedingJar), precedingJar + " is missing");
     }
 
     /**
@@ -140,22 +132,6 @@ class PostgresDecisionTest extends DatabaseFixture {
         runStatements("ALTER DATABASE postgres SET statement_timeout = '1min'");
         assertEquals("ok", runSteps(manager, "begin write-node enlist-database insert commit" + buildSqlStep(
                 "SELECT 1 / count(*) FROM pg_settings WHERE name = 'statement_timeout' AND source = 'database'"), ""));
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void oldDriverIsRefusedBesideAStandby(Manager manager) throws Exception {
-        selectOldDriver();
-        setStandbyNames("absent");
-        assertRefused(manager, LOCAL_PREPARE_STEP, "", "pgjdbc before 42.7.13");
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void oldDriverCommitsWithoutAStandby(Manager manager) throws Exception {
-        selectOldDriver();
-        assertEquals("ok", runSteps(manager, "begin write-node enlist-database insert commit", ""));
-        assertEquals(List.of(1L, 1L), readCounters());
     }
 
     @ParameterizedTest

@@ -87,7 +87,7 @@ An option marked † was rejected by argument, and not built.
 | [Forty nodes on one disk](shared-disk.md) | Reusing victims; an idle interrupt CPU | Skipping the inode write, which is not always durable; sync polling, which helped only there |
 | [Where the time goes](time-breakdown.md) | On one machine, 95% of a request waits for the shared disk; the median is 2.5 times the limit | |
 | [Removals](removals.md) | A mechanism that gains less than the noise goes; jemalloc costs 3 to 5% of CPU | Spinning before a lock; the `cachestat` probe; eviction by heap address; a lazily ordered map |
-| [Structure](structure.md) | Components with their own types: the largest import circle fell from 45 files to 6 | New types alone, which enlarged it to 55; a separate type for the state machine† |
+| [Structure](structure.md) | Components with their own types: the largest import circle fell from 45 files to 6. The coordinator is in layers, a word has one meaning, and benchmarks are a second program | New types alone, which enlarged it to 55; a separate type for the state machine† |
 
 ## Coordinator and clients
 

@@ -80,3 +80,36 @@ and independent jobs run concurrently. The longest chain is the test build, 2 to
 
 The new total was not measured on an idle machine, nor on two cores. In one run at a load average of 60 to 180, the build took 336 s, the scenarios 604 s, and the mirror's models, then one job, 832 s.
 That run also showed a livelock in a test: its retries of refused reads never yielded, and occupied both threads that the admitted reads needed.
+
+## One meaning for each word
+
+A model's design review found four words with three meanings each, and several metaphors. Documented commands, flags, metrics and wire fields keep their names, so `xalog admit-member`, `xalog_member_admitted` and `stop_objection` remain. Older journal entries use the old terms.
+
+| Word | Now means only | The other meanings became |
+|---|---|---|
+| Admission | Flow control (`FlowControl`, the admission queue) | A voter is *recovered* (`is_recovered`, `RecoveryGrant`); an archive has a `StoreIdentityCheck` |
+| Mark | The cleaner's mark and sweep, and the verb for setting a flag | A *one-sync* or *two-phase* vote (`has_participant_list`); a scan's `LiveOffsets` |
+| Watermark | Nothing | `SequenceWaiter`; the *expiry threshold* of ordered IDs |
+| Claim | The announcement of a `ProcessIdentity` | `KeyReservations`; segments and merges are *reserved* |
+
+`inquiry.rs`, `Verdict`, objection, `Ability`, `StreamPresence`, `has_vacancy` and `Shared` became `participant_states.rs`, `Resolution`, blocker, `LeaderEligibility`, `StreamLiveness`, `has_free_voter_slot`, and `LogState` or `CoordinatorState`. The coordinator's former `Resolution` is `ResolutionTask`.
+
+What is imperfect: "recovered" also describes a store after its replay. `StaleMark` and `XidClaims` keep their names, because their mechanisms are to be deleted. The Java client, the coordinator's models and `proto/one-sync-cases.txt` still say "marked".
+
+## A second program for benchmarks and faults
+
+The default build of `xalog` had 14,000 lines of load generators and fault injectors, some of which delete and damage stores. A Cargo feature omitted them, but also omitted `demo` and `cluster`, so production ran another build than the tests did. They are now the program `xalog-harness`, and `xalog` has one build.
+
+| Question | Choice | Rejected without a trial |
+|---|---|---|
+| Flags and exit statuses of both programs | The crate `xalog-cli` | A library target of `xalog`, whose global allocator and commands every test would link |
+| The launcher of `demo` and `cluster` | The crate `xalog-launcher`, which the tests use too | Keeping it in the harness, on which `xalog` would still depend |
+| Which `xalog` the harness starts | The one beside it, or `--xalog-binary` | A `PATH` lookup, which could silently measure an installed release |
+| Tests that need both programs | Both packages have a test target `local_clusters`, so one `--test` builds both | Cargo builds only a selected test's own binaries, so another name would run an outdated `xalog` |
+
+The harness keeps jemalloc and its options, so that its load generators stay comparable with published figures. `xalog` now always has the coordinator's feature `testing`, one method with which the demo stops between a decision and its delivery.
+
+## The coordinator's layers
+
+Twelve files were one import circle. As in the engine, the cause was types that the shared state holds, declared beside the recovery code that uses that state: `FinishedIds`, `ResolutionTask`, `UnresolvedTransaction`, `ReleasableRanges` and `ScanTimes`. They moved down into `state/`.
+Two circles between directories ended when `one_sync.rs` left `protocol/`, and when `flow_control.rs` and `stream_checks.rs` left `scheduling/`. `lib.rs` lists the layers. By the measure above, the largest circle is now 2: `key_queue.rs` and its private `shard.rs`. No check enforces the layers.

@@ -130,6 +130,16 @@ impl TransactionError {
         matches!(self, Self::OutcomeUnknown(_))
     }
 
+    /// A node's advice counts from the arrival of its refusal. 0 would mean no advice.
+    pub(crate) fn shorten_retry_delay(&mut self, elapsed_time: Duration) {
+        if let Self::Node { source: ClientError::Node(refusal), .. } = self
+            && refusal.retry_after_us > 0
+        {
+            let elapsed_us = elapsed_time.as_micros().try_into().unwrap_or(u32::MAX);
+            refusal.retry_after_us = refusal.retry_after_us.saturating_sub(elapsed_us).max(1);
+        }
+    }
+
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Node { source, .. } => source.get_code(),

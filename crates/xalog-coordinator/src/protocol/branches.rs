@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use xalog_client::{Attempt, ClientError, CommitRecord, ResponseSet};
 use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::{
-    BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
-    operation::Kind,
+    BranchState, Completion, ErrorCode, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request,
+    Response, operation::Kind,
 };
 
 use crate::{
@@ -74,10 +74,16 @@ struct PendingRequest {
     empty_result_count: Option<usize>,
     /// Without its response, the branch may be that of a process from the same memory image, which has the same XIDs.
     starts_branch: bool,
+    /// The response may be `CONDITION_FAILED`.
+    has_condition: bool,
 }
 
 fn has_empty_result(operation: &Operation) -> bool {
     matches!(operation.kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Increment(_) | Kind::Check(_)))
+}
+
+fn may_fail_condition(operation: &Operation) -> bool {
+    !matches!(operation.kind, Some(Kind::Get(_) | Kind::Scan(_) | Kind::Put(_) | Kind::Delete(_)))
 }
 
 fn is_write(operation: &Operation) -> bool {
@@ -86,6 +92,16 @@ fn is_write(operation: &Operation) -> bool {
 
 pub(crate) fn contains_write(branches: &[Branch]) -> bool {
     branches.iter().flat_map(|branch| &branch.operations).any(is_write)
+}
+
+impl PendingRequest {
+    /// The error names the operation by its index in the caller's branch.
+    fn to_caller_error(&self, mut source: ClientError) -> ClientError {
+        if let ClientError::Node(error) = &mut source {
+            error.operation_index = error.operation_index.map(|index| self.key_order.restore_index(index));
+        }
+        source
+    }
 }
 
 type PendingRequests = SmallVec<[PendingRequest; 4]>;
@@ -126,16 +142,8 @@ impl Drop for BranchSet {
         if let Some(commit_record) = self.commit_record.take() {
             commit_record.record_rollback();
         }
-        // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
-        // branch and the release of its range ends an active one.
-        // A closed coordinator leaves every vote to the next epoch.
-        let may_decide = !shared.is_closed() || self.vote_request_count == 0;
-        if may_decide && tokio::runtime::Handle::try_current().is_ok() {
-            self.send_decision(Decision::Rollback);
-        }
-        let shared = self.coordinator.get_shared();
-        self.flow_control.release_keys(shared);
-        shared.table.lock_shard(self.id).finish_transaction(self.id);
+        self.roll_back_branches();
+        self.coordinator.get_shared().table.lock_shard(self.id).finish_transaction(self.id);
     }
 }
 
@@ -199,6 +207,54 @@ impl BranchSet {
         }
         // The next transaction's requests follow the decision, so they need not wait for its response.
         self.flow_control.release_keys(self.coordinator.get_shared());
+    }
+
+    /// Only for a transaction that can no longer commit. Awaits no response, and may be repeated.
+    fn roll_back_branches(&mut self) {
+        // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
+        // branch and the release of its range ends an active one.
+        // A closed coordinator leaves every vote to the next epoch.
+        let may_decide = !self.coordinator.get_shared().is_closed() || self.vote_request_count == 0;
+        if may_decide && tokio::runtime::Handle::try_current().is_ok() {
+            self.send_decision(Decision::Rollback);
+            self.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
+        }
+        self.flow_control.release_keys(self.coordinator.get_shared());
+    }
+
+    /// Returns the `CONDITION_FAILED` of one of `requests`, or else `retryable_error`, which would hide that a retry is
+    /// useless. The rollback goes first, so that no lock outlasts this wait. An unresponsive node is not awaited.
+    async fn prefer_failed_condition(
+        &mut self,
+        mut retryable_error: TransactionError,
+        mut requests: PendingRequests,
+    ) -> TransactionError {
+        let (mut responses, start_time) = (std::mem::take(&mut self.responses), Instant::now());
+        self.roll_back_branches();
+        let failed_condition = poll_fn(|context| {
+            while let Poll::Ready(Some((tag, response))) = responses.poll_response(context) {
+                let handle_index = tag as usize;
+                let Some(index) = requests.iter().position(|request| request.handle_index == handle_index)
+                else {
+                    continue;
+                };
+                let request = requests.swap_remove(index);
+                if let Err(source) = response
+                    && source.get_code() == Some(ErrorCode::ConditionFailed)
+                {
+                    let (node_index, source) =
+                        (self.handles[handle_index].node_index, request.to_caller_error(source));
+                    return Poll::Ready(Some(TransactionError::Node { node_index, source }));
+                }
+            }
+            // The client wakes the requests of a stream that becomes unresponsive.
+            let is_unresponsive =
+                |request: &PendingRequest| self.get_stream(request.handle_index).client.is_unresponsive();
+            if requests.iter().all(is_unresponsive) { Poll::Ready(None) } else { Poll::Pending }
+        })
+        .await;
+        retryable_error.shorten_retry_delay(start_time.elapsed());
+        failed_condition.unwrap_or(retryable_error)
     }
 
     /// For the first transactions of an epoch on that node.
@@ -332,6 +388,7 @@ impl BranchSet {
                 let key_order =
                     if is_ordered { KeyOrder::sort_operations(&mut operations) } else { KeyOrder::default() };
                 let empty_result_count = operations.iter().all(has_empty_result).then_some(operations.len());
+                let has_condition = operations.iter().any(may_fail_condition);
                 let mut request = ExecuteRequest {
                     xid: Some(this.coordinator.get_id().encode_xid(this.id)),
                     branch_token: std::mem::take(&mut this.handles[handle_index].token),
@@ -354,7 +411,14 @@ impl BranchSet {
                 this.handles[handle_index].status = BranchStatus::Open;
                 this.is_one_phase_commit_sent = completion == Completion::Commit;
                 this.send_request(handle_index, &Request::Execute(request));
-                PendingRequest { handle_index, result_index, key_order, empty_result_count, starts_branch }
+                PendingRequest {
+                    handle_index,
+                    result_index,
+                    key_order,
+                    empty_result_count,
+                    starts_branch,
+                    has_condition,
+                }
             };
 
         let mut results = vec![Vec::new(); handle_indexes.len()];
@@ -413,6 +477,7 @@ impl BranchSet {
                 key_order: KeyOrder::default(),
                 empty_result_count: Some(0),
                 starts_branch: false,
+                has_condition: false,
             }
         };
         let requests = (0..handle_count).map(send_prepare).collect();
@@ -478,11 +543,8 @@ impl BranchSet {
                     handle.status = BranchStatus::Finished;
                 }
                 response => {
-                    let mut source = response.err().unwrap_or_else(create_unexpected_response_error);
-                    if let ClientError::Node(error) = &mut source {
-                        error.operation_index =
-                            error.operation_index.map(|index| request.key_order.restore_index(index));
-                    }
+                    let source = request
+                        .to_caller_error(response.err().unwrap_or_else(create_unexpected_response_error));
                     let (node_index, is_vote_excluded) = (handle.node_index, excludes_vote(&source));
                     let state = source.get_node_error().map(|refusal| refusal.state());
                     let mut error = TransactionError::Node { node_index, source };
@@ -493,6 +555,10 @@ impl BranchSet {
                         self.has_participant_list = false;
                         if state == Some(BranchState::RolledBack) {
                             self.handles[request.handle_index].status = BranchStatus::Finished;
+                        }
+                        requests.retain(|request| request.has_condition);
+                        if error.is_retryable() && !requests.is_empty() {
+                            error = Box::pin(self.prefer_failed_condition(error, requests)).await;
                         }
                         return Err(error);
                     }

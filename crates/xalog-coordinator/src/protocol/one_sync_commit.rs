@@ -73,16 +73,6 @@ pub(crate) async fn run_takeover(shared: Arc<CoordinatorState>, takeover_timeout
     match run_resolver(&*shared, takeover_timeout, Some(shared.id), &report_decision).await {}
 }
 
-/// A node's advice counts from the arrival of its refusal. 0 would mean no advice.
-fn shorten_retry_delay(error: &mut TransactionError, elapsed_time: Duration) {
-    if let TransactionError::Node { source: ClientError::Node(refusal), .. } = error
-        && refusal.retry_after_us > 0
-    {
-        let elapsed_us = elapsed_time.as_micros().try_into().unwrap_or(u32::MAX);
-        refusal.retry_after_us = refusal.retry_after_us.saturating_sub(elapsed_us).max(1);
-    }
-}
-
 impl BranchSet {
     pub fn list_voters(&self) -> impl ExactSizeIterator<Item = Voter> {
         self.handles.iter().map(|handle| handle.voter)
@@ -156,7 +146,7 @@ impl BranchSet {
         if decision == Decision::Rollback {
             self.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
             self.has_participant_list = false;
-            shorten_retry_delay(error, start_time.elapsed());
+            error.shorten_retry_delay(start_time.elapsed());
         }
         Ok(decision)
     }

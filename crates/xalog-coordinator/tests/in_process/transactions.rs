@@ -1,5 +1,10 @@
-use std::time::Duration;
+use std::{
+    pin::pin,
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
+use futures::poll;
 use xalog_client::operation;
 use xalog_coordinator::*;
 use xalog_proto::{BranchState::*, ErrorCode};
@@ -74,6 +79,57 @@ async fn failed_condition_rolls_back_every_branch_and_is_not_retried() {
     );
     cluster.wait_for_states(&xid, &[RolledBack; 2]).await;
     assert_eq!(cluster.list_presence("k").await, [false; 2]);
+}
+
+/// Node 0 answers `LOCK_CONFLICT` at once, and node 1 answers `CONDITION_FAILED` when its responses flow again.
+async fn start_conflict_before_failed_condition() -> (Cluster, Coordinator, Vec<Branch>) {
+    let cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_coordinator().await;
+    coordinator.begin().execute_and_commit(build_puts(0..2, "first")).await.unwrap();
+    prepare_puts(&coordinator, [0], "k").await.leave_undecided();
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+    let mut branches = build_puts(0..2, "k");
+    branches[1].operations.push(operation::add("slots", -1, Some(0)));
+    (cluster, coordinator, branches)
+}
+
+const NO_WAIT_POLICY: LockPolicy = LockPolicy::Parallel { lock_timeout: Duration::ZERO };
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_condition_is_reported_after_another_nodes_lock_conflict() {
+    // The failure detector needs four checks at intervals of 50 ms.
+    const MIN_DETECTION_TIME: Duration = Duration::from_millis(150);
+    for is_polled_between_responses in [false, true] {
+        let (cluster, coordinator, branches) = start_conflict_before_failed_condition().await;
+        let (start_time, xid) = (Instant::now(), OnceLock::new());
+        let mut booking = pin!(coordinator.run_with_retries(|mut transaction| {
+            xid.set(transaction.get_xid()).expect("there is one attempt");
+            transaction.set_lock_policy(NO_WAIT_POLICY);
+            transaction.execute_and_commit(branches.clone())
+        }));
+        assert!(poll!(&mut booking).is_pending());
+        cluster.wait_for_states(xid.get().unwrap(), &[RolledBack; 2]).await;
+        coordinator.read(0, vec![operation::get("first")]).await.unwrap();
+        if is_polled_between_responses && start_time.elapsed() < MIN_DETECTION_TIME / 2 {
+            assert!(poll!(&mut booking).is_pending());
+        }
+        cluster.nodes[1].proxy.set_flow(Flow::Open);
+        coordinator.read(1, vec![operation::get("first")]).await.unwrap();
+
+        let error = booking.await.result.unwrap_err();
+        let TransactionError::Node { node_index: 1, source } = &error else { panic!("{error}") };
+        assert_eq!(source.get_node_error().unwrap().operation_index, Some(1));
+        assert_eq!((error.get_code(), error.is_retryable()), (Some(ErrorCode::ConditionFailed), false));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lock_conflict_does_not_await_the_condition_of_an_unresponsive_node() {
+    let (_cluster, coordinator, branches) = start_conflict_before_failed_condition().await;
+    let mut transaction = coordinator.begin();
+    transaction.set_lock_policy(NO_WAIT_POLICY);
+    let error = transaction.execute_and_commit(branches).await.unwrap_err();
+    assert_eq!((error.get_code(), error.is_retryable()), (Some(ErrorCode::LockConflict), true));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -167,7 +167,7 @@ An option marked † was rejected by argument, and not built.
 
 ## Bugs
 
-Those found since 0.2.0, one file each. The testers were models. `Scripts` names their reproductions, of which [reproductions/](../reproductions) keeps those of open bugs. K numbers are [entries of their list](known-bug-verdicts.md). [The README](../README.md#known-issues) lists the open bugs.
+Those found since 0.2.0, one file each. The testers were models. `Scripts` names their reproductions, of which commit 4f113357 has those of open bugs in `reproductions/`. K numbers are [entries of their list](known-bug-verdicts.md). [The README](../README.md#known-issues) lists the open bugs.
 
 ### Closed
 

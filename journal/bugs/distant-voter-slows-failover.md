@@ -23,7 +23,7 @@ Scripts: core/distant-voter-slows-failover
 
 **Left to try:** open both connections at the start of the campaign, and drop the first status call. State the remaining cost in round trips in the manual.
 
-**Test:** [`reproductions/core/distant-voter-slows-failover`](../../reproductions/core/distant-voter-slows-failover/run), which is expected to fail.
+**Test:** Commit 4f113357 has the script `reproductions/core/distant-voter-slows-failover`, which depends on timing.
 
 The promises:
 

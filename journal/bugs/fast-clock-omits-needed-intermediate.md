@@ -10,4 +10,4 @@ Scripts: nodes/fast-clock-omits-needed-intermediate
 - **Runs:** 3 of 3. With a right clock 0 of 3, and with 0.3.0 0 of 3.
 - **Cause:** `ServerChain::resolve` (`crates/xalog-tls/src/server_chain.rs`) omits each authority that has expired by the node's clock. It is the counterpart of [the slow clock's case](slow-clock-omits-needed-intermediate.md).
 - **No fix has been tried.** A node could keep an expired issuer of its own certificate unless the chain has a valid one with the same subject.
-- **Test:** [`reproductions/nodes/fast-clock-omits-needed-intermediate`](../../reproductions/nodes/fast-clock-omits-needed-intermediate/run), which is expected to fail.
+- **Test:** `test_node_sends_an_authority_that_is_invalid_by_its_clock[-2]` is an expected failure.

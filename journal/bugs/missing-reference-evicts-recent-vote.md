@@ -15,5 +15,5 @@ Scripts: history/missing-reference-evicts-recent-vote
 - **Option that lost:** The number at the first start of the new binary. The store may go back to 0.3.0 afterwards, or have a leader that runs it.
 - **Cost:** A rebuild reads each rolled-back vote again whose decision is in another head segment. [Those earlier segments keep the bug of 0.3.0](old-segments-displace-history-before-upgrade.md).
 - **Tests:** `a_rebuild_keeps_the_old_segment_of_a_vote_for_as_long_as_its_commit` in `crates/xalog-simulation/tests/simulation/change_feed.rs`, and `a_segment_whose_vote_the_previous_release_may_have_committed_outlasts_earlier_removals` in `crates/xalog-log/src/history/late_references.rs`. `a_follower_that_removes_many_segments_of_format_4_at_once_keeps_those_that_the_leader_keeps` covers the follower.
-- **Expected failure:** [the script](../../reproductions/history/missing-reference-evicts-recent-vote/run), which needs 0.3.0 and depends on timing.
+- **Expected failure:** `reproductions/history/missing-reference-evicts-recent-vote` in commit 4f113357, which needs 0.3.0 and depends on timing.
 - **Also open, by reading and without a test:** Under access rules, a position may also list an unmarked vote whose sibling of another owner has committed. If that vote is old and is rolled back, a full history can expire the position early.

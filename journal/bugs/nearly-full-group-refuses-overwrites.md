@@ -9,4 +9,4 @@ Scripts: nodes/nearly-full-group-refuses-overwrites
 - **Controls:** 0.3.0 refused every one too, in one run, so the difference between the releases did not repeat. With 1,400 or 1,691 rows, none was refused.
 - **Cause:** Not examined. It is also unknown whether the stopped follower matters, and whether the refusals end after the load.
 - **Not tried:** No fix was attempted, for lack of time.
-- **Test:** The script, expected to fail.
+- **Test:** Commit 4f113357 has the script `reproductions/nodes/nearly-full-group-refuses-overwrites`, which depends on the timing of the cleaner.

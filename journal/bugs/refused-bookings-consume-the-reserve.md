@@ -13,4 +13,4 @@ Scripts: clients4/refused-bookings-consume-the-reserve, nodes/resolver-rollbacks
 - **Cost:** After such a flood, a resolver is refused up to one segment earlier than before. Its branches on other nodes stay locked until rows are deleted or space is added.
 - **Still open:** A model tester ran the third fix on ext4, with 1 MiB segments. After 25,000 to 30,000 such rollbacks, every delete got `STORAGE_FULL` in about half of the runs, as with 0.3.0. It always did after four restarts or transfers of leadership, because the count is in memory and each renews the share.
 - **Tried, and undone:** A share like the owners', from the first refusal of work that frees nothing. Deletes then worked in 3 of 3 runs of the script, two of them with restarts, and after 25 simulated restarts. But the resolver was refused after about 12,000 rollbacks, of which only 512 followed that first refusal, and a release of their outcomes does not renew the share. By reading, the bookings in flight during one long shortage can exceed that, which would bring back [the locks on healthy nodes](full-node-blocks-resolution.md) without any flood. A larger share, and one that releases renew, were not tried.
-- **Test:** `crates/xalog/tests/scenarios/full_volume.rs`, `bookings_that_every_participant_refuses_are_rolled_back_without_a_resolver`, which needs root. `crates/xalog-engine/tests/engine/reserve.rs`: `conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes` and `rollbacks_of_a_resolver_leave_the_reserve_for_deletes`. `restarts_do_not_give_an_owner_the_reserve_for_deletes` passes. `restarts_do_not_give_a_resolver_the_reserve_for_deletes` and the second script are expected to fail.
+- **Test:** `crates/xalog/tests/scenarios/full_volume.rs`, `bookings_that_every_participant_refuses_are_rolled_back_without_a_resolver`, which needs root. `crates/xalog-engine/tests/engine/reserve.rs`: `conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes` and `rollbacks_of_a_resolver_leave_the_reserve_for_deletes`. `restarts_do_not_give_an_owner_the_reserve_for_deletes` passes. `restarts_do_not_give_a_resolver_the_reserve_for_deletes` is expected to fail. Commit 4f113357 has the script `reproductions/nodes/resolver-rollbacks-still-block-deletes`, which shows it on ext4.

@@ -9,4 +9,4 @@ Scripts: dates/rejected-restore-stops-current-group
 - **Proof:** A is restored, B is restored and serves a client, A starts, and that client reaches A. In one run the operator has rejected B. In another B has replaced A, whose machine has returned by itself. A's disk, its clock and the request are equal. It must serve in the first run, and stop in the second.
 - **Tried:** A single node compared the sibling with its start, and so [gave wrong answers in the second run](late-started-abandoned-restore-serves.md), which is worse. Only the operator can tell the runs apart: restoring the chosen candidate again dates it last. So does `accept-data-loss`, which [keeps the fleet check](accepted-loss-skips-fleet-check.md).
 - **Second reader:** A model has checked the proof, and found no gap. Stopping is the refusal, and loses nothing.
-- **Test:** `a_chosen_restore_serves_although_a_rejected_one_was_restored_later` in `end_to_end/fleet/timelines.rs`, expected to fail, and the script for a group.
+- **Test:** `a_chosen_restore_serves_although_a_rejected_one_was_restored_later` in `end_to_end/fleet/timelines.rs`, expected to fail. Commit 4f113357 has the script `reproductions/dates/rejected-restore-stops-current-group`, which shows it for a group.

@@ -22,7 +22,7 @@ Scripts: nodes/repeated-prepare-hides-commit
 
 **Checked:** A second reader (a model) looked for other evidence. The vote's record is gone once the cleaner has passed it. Sequence numbers do not separate the runs either: other branches append between the `RENAMED` record and the vote, so in the second run another record can have the vote's number. Appending the two without a gap would let the end of the incarnation decide it, but only for renames that are known to be logged so, which needs a new record too.
 
-**Test:** [`reproductions/nodes/repeated-prepare-hides-commit`](../../reproductions/nodes/repeated-prepare-hides-commit/run), which is expected to fail.
+**Test:** `repeated_prepare_reports_the_commit_of_the_new_xid` in `crates/xalog-engine/tests/engine/rename.rs` is an expected failure.
 
 The promises:
 

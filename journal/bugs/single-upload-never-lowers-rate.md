@@ -11,4 +11,4 @@ Scripts: uploads/single-upload-never-lowers-rate
 - **Option that lost:** A larger step: two lost responses would then [stop the rounds for minutes](lost-responses-stop-rounds.md).
 - **Third fix:** An upload now continues while its socket accepts slices. `object_store` accepts no caller's stream as a body, so the reference counts of the slices show that, at the cost of one more copy of each body. With the same small buffers, the write was restorable after 162 s, in one run.
 - **What remains:** Buffers that take most of the chunk at once hide its progress, as loopback's defaults do. The script still fails there. The socket, whose queue would show a part of it, is private to `reqwest`.
-- **Test:** `a_single_upload_completes_on_a_slow_link`, `a_cancelled_upload_stops_sending`, `an_upload_times_out_only_once_its_socket_accepts_no_slice` and `the_queued_slice_follows_what_the_server_has_read`. The script allows 240 s, and is expected to fail.
+- **Test:** `a_single_upload_completes_on_a_slow_link`, `a_cancelled_upload_stops_sending`, `an_upload_times_out_only_once_its_socket_accepts_no_slice` and `the_queued_slice_follows_what_the_server_has_read`. Commit 4f113357 has the script `reproductions/uploads/single-upload-never-lowers-rate`, which depends on timing, and allows 240 s.

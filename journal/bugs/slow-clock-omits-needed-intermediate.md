@@ -8,4 +8,4 @@ Scripts: none
 - **Cause:** The node omitted an authority that was not yet valid if its own CA file accepted the rest of the chain. That file listed the intermediate.
 - **Fix:** The attempt is undone, and a node omits only expired authorities. It cannot know which roots its clients trust.
 - **Cost:** Python's refusal is open again, also where nodes and clients share their authority.
-- **Test:** `test_node_sends_an_authority_that_is_not_yet_valid_by_its_clock`, which failed without the fix.
+- **Test:** `test_node_sends_an_authority_that_is_invalid_by_its_clock`, which failed without the fix.

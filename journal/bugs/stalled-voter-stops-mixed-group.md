@@ -12,4 +12,4 @@ Scripts: witnesses/stalled-voter-stops-mixed-group, uploads/idle-stalled-voter-s
 - **Still open:** The leader knows of no stall if the group is idle, if the stall is younger than 2 s, or if the stalled voter runs 0.3.0 too. The successor's rule cannot be changed.
 - **Tried:** A disk probe at the shutdown shows an idle voter's stall, but [demoted a slow voter](idle-leader-stop-demotes-slow-voter.md), and was undone.
 - **Why no timeout helps:** Until its write ends, a slow voter sends what a stalled one does, and the leader cannot know whether its own process will return. Demoting stops the store if the voter is slow and the leader stays down. Not demoting stops it if the voter has stalled and the leader returns. Only the successor's rule serves both.
-- **Test:** `only_the_shutdown_of_a_leader_demotes_a_stalled_voter_beside_one_of_release_0_3_0` in `crates/xalog-replication/src/control/tests/silent_members.rs`, which failed without the fix. The open part needs the old release, so the script `uploads/idle-stalled-voter-stops-mixed-group` shows it.
+- **Test:** `only_the_shutdown_of_a_leader_demotes_a_stalled_voter_beside_one_of_release_0_3_0` in `crates/xalog-replication/src/control/tests/silent_members.rs`, which failed without the fix. The open part needs the old release, so the script `reproductions/uploads/idle-stalled-voter-stops-mixed-group` in commit 4f113357 shows it.

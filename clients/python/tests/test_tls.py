@@ -324,9 +324,25 @@ def test_invalid_certificate_that_the_path_does_not_need_prevents_no_connection(
     assert connect(node.endpoint, tls=files).get(b"a") is None
 
 
-def test_node_sends_an_authority_that_is_not_yet_valid_by_its_clock(start_node, authority, files, tmp_path):
-    # The node's clock may be slow, and its own CA file does not show which authorities its clients need.
-    node, cross_certificate = start_cross_signed_node(start_node, authority, tmp_path, start_day=1)
+@pytest.mark.parametrize(
+    "start_day",
+    [
+        1,
+        pytest.param(
+            -2,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/fast-clock-omits-needed-intermediate.md",
+            ),
+        ),
+    ],
+)
+def test_node_sends_an_authority_that_is_invalid_by_its_clock(
+    start_day, start_node, authority, files, tmp_path
+):
+    # The node's clock may be wrong, and its own CA file does not show which authorities its clients need.
+    node, cross_certificate = start_cross_signed_node(start_node, authority, tmp_path, start_day)
     options = ["-showcerts", "-connect", node.endpoint, "-cert", files.certificate, "-key", files.key]
     output = subprocess.run(["openssl", "s_client", *options], input=b"", capture_output=True, check=False)
     assert cross_certificate.public_bytes(serialization.Encoding.PEM) in output.stdout

@@ -160,3 +160,21 @@ async fn repeated_prepare_reports_exactly_the_vote_that_has_survived_a_crash() {
     }
     assert!(vote_counts.iter().all(|count| *count > 0), "{vote_counts:?}");
 }
+
+/// journal/bugs/repeated-prepare-hides-commit.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the commit is hidden after a restart")]
+async fn repeated_prepare_reports_the_commit_of_the_new_xid() {
+    for (has_restart, description) in [(false, "without a restart"), (true, "after a restart")] {
+        let mut node = TestNode::create(get_small_options());
+        let request = start_branch(&node, "old", vec![put("key", "value")]).await;
+        assert_eq!(node.send_prepare(request.clone()).await, Ok(Prepared));
+        if has_restart {
+            node = node.lose_power().await;
+        }
+        node.commit("new").await.unwrap();
+        let error = node.send_prepare(request).await.unwrap_err();
+        assert_eq!(error.code(), AlreadyDecided);
+        assert_eq!(error.state(), Committed, "the commit is hidden {description}");
+    }
+}

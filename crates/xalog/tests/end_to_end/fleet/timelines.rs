@@ -846,6 +846,21 @@ async fn status_with_the_cut_fails_while_the_restored_member_of_a_group_is_down(
     }
 }
 
+/// journal/bugs/fleet-check-passes-before-restored-member-starts.md
+#[tokio::test]
+#[should_panic(expected = "the ignored restore passes")]
+async fn status_without_the_cut_fails_while_the_restored_member_of_a_group_is_down() {
+    let mut group = TestGroup::start().await;
+    let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+    run_xalog(&["backup", &backup_flag, "--endpoint", &group.get_endpoint()]).assert_success();
+    try_put(&group.connect_to_leader().await, "discarded", "").await.unwrap();
+    group.ensure_leader(1).await;
+    restore_member(&mut group, 0, &[&backup_flag, "--accept-data-loss"]);
+    assert!(try_get(&group.connect_to_leader().await, "discarded").await.unwrap().is_some());
+    let result = run_xalog(&["status", "--endpoints", &group.get_endpoint()]);
+    assert_ne!(result.exit_code, Some(0), "the ignored restore passes");
+}
+
 /// A node of release 0.3.0 can lead only such a store, and records no vote for a one-phase commit.
 #[tokio::test]
 async fn status_with_the_cut_needs_every_listed_member_of_a_store_of_format_4() {

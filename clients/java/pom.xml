@@ -26,7 +26,7 @@
     <module>spring-boot-4-tests</module>
     <module>example</module>
     <module>benchmark</module>
-    <module>record-check</module>
+    <module>jta-check</module>
   </modules>
 
   <properties>

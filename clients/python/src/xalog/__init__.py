@@ -21,6 +21,7 @@ from xalog._errors import (
 from xalog._fleet import Fleet
 from xalog._fleet_file import FleetFileError
 from xalog._operations import OperationBatch
+from xalog._request_threads import RequestThreads
 from xalog._retry import run_with_retries
 from xalog._snapshot import FleetSnapshot, Snapshot
 from xalog._transport import TlsFiles
@@ -48,6 +49,7 @@ __all__ = [
     "OutcomeUnknownError",
     "PermissionDeniedError",
     "RecoveryList",
+    "RequestThreads",
     "RowChange",
     "Snapshot",
     "SnapshotExpiredError",

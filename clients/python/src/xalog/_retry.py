@@ -7,12 +7,14 @@ import random
 import time
 from collections.abc import Callable
 from contextvars import ContextVar
+from dataclasses import replace
 from functools import cache, partial
 from typing import TypeVar
 
 from xalog._channel import convert_timeout
 from xalog._concurrency_limit import ConcurrencyLimit
-from xalog._errors import UndeliveredDecisionError, XalogError
+from xalog._errors import LockConflictError, UndeliveredDecisionError, XalogError
+from xalog._request_threads import RequestThreads
 from xalog._xid import Xid
 
 _Result = TypeVar("_Result")
@@ -55,7 +57,12 @@ def record_rollback(xid: Xid) -> None:
         state.commit_xids.discard(xid)
 
 
-def run_with_retries(run_attempt: Callable[[], _Result], *, timeout: float = 10.0) -> _Result:
+def run_with_retries(
+    run_attempt: Callable[[], _Result],
+    *,
+    timeout: float = 10.0,
+    request_threads: RequestThreads | None = None,
+) -> _Result:
     """Calls run_attempt until it returns, fails for good, or cannot start again within timeout seconds.
 
     Each call must use new XIDs, and roll back its prepared branches before it raises. Its requests on this
@@ -64,13 +71,15 @@ def run_with_retries(run_attempt: Callable[[], _Result], *, timeout: float = 10.
 
     While the nodes report congestion, an attempt first waits for others of this process. After half of the
     remaining time, it raises OVERLOADED instead.
+
+    A server passes request_threads, so that the writers of one busy key cannot take all of its threads.
     """
     state = RetryState(timeout)
     if current_retry_state.get() is None:
         run_attempt = partial(_run_with_permit, run_attempt, state)
     token = current_retry_state.set(state)
     try:
-        return _run_attempts(run_attempt, state)
+        return _run_attempts(run_attempt, state, request_threads)
     finally:
         current_retry_state.reset(token)
         # An enclosing call must not repeat the commits either.
@@ -97,7 +106,9 @@ def _run_with_permit(run_attempt: Callable[[], _Result], state: RetryState) -> _
         limit.release_permit(time.monotonic() - start_time, is_congested=is_congested)
 
 
-def _run_attempts(run_attempt: Callable[[], _Result], state: RetryState) -> _Result:
+def _run_attempts(
+    run_attempt: Callable[[], _Result], state: RetryState, request_threads: RequestThreads | None
+) -> _Result:
     backoff = _MIN_BACKOFF
     while True:
         try:
@@ -109,6 +120,11 @@ def _run_attempts(run_attempt: Callable[[], _Result], state: RetryState) -> _Res
             retry_time = max(now, error.retry_time or now + backoff * random.uniform(0.5, 1))
             if retry_time >= state.deadline:
                 raise
+            if not (request_threads and isinstance(error, LockConflictError)):
+                time.sleep(retry_time - now)
+            elif not request_threads.try_wait_for_turn(retry_time):
+                raise replace(
+                    error, message=f"{error.message}; {request_threads.describe_refusal()}"
+                ) from None
         state.is_retry = True
-        time.sleep(retry_time - now)
         backoff = min(2 * backoff, _MAX_BACKOFF)

@@ -127,6 +127,8 @@ final class LoadGenerator {
         System.out.println("ready");
         input.readLine();
         if (settings.targetRate > 0) {
+            // An open loop stands for a server. A closed loop stands for a batch job, and gives up no hot booking.
+            Retries.setRequestThreads(settings.threadCount);
             // The offset interleaves the JVMs' bookings.
             schedule = new Schedule(readClockNanos() + TimeUnit.SECONDS.toNanos(jvmIndex) / settings.targetRate,
                     (double) settings.targetRate / settings.jvmCount);

@@ -2,7 +2,9 @@ package io.xalog.client;
 
 import io.xalog.client.internal.retry.ConcurrencyLimit;
 import io.xalog.client.internal.retry.ObservedTask;
+import io.xalog.client.internal.retry.RequestThreads;
 import io.xalog.client.internal.retry.TransactionAttempt;
+import io.xalog.v1.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,6 +23,7 @@ public final class Retries {
     private static final int TASK_WAIT_DIVISOR = 10;
     private static final ConcurrencyLimit CONCURRENCY_LIMIT = new ConcurrencyLimit(System::nanoTime);
     private static final List<BooleanSupplier> STATE_CHECKS = new CopyOnWriteArrayList<>();
+    private static volatile RequestThreads requestThreads = RequestThreads.NONE;
 
     /** Begins one JTA or local transaction on the calling thread, and commits it or rolls it back. */
     @FunctionalInterface
@@ -35,6 +38,20 @@ public final class Retries {
     }
 
     private Retries() {
+    }
+
+    /**
+     * States that this JVM serves requests on a pool of threadCount threads. At most half of them then wait to retry
+     * after a lock conflict. Beyond that, the work with the latest turn fails at once, so that a key with more writers
+     * than it can serve delays no other work. Without this call all work waits until its timeout, as a batch job needs.
+     */
+    public static void setRequestThreads(int threadCount) {
+        setRequestThreads(threadCount, () -> true);
+    }
+
+    /** Like {@link #setRequestThreads(int)}, where isRequestThread tells whether the calling thread is of that pool. */
+    public static void setRequestThreads(int threadCount, BooleanSupplier isRequestThread) {
+        requestThreads = new RequestThreads(threadCount, isRequestThread);
     }
 
     /**
@@ -104,7 +121,7 @@ public final class Retries {
             } catch (Exception exception) {
                 XalogException failure = attempt.findRetryableFailure(exception);
                 if (failure == null || hasThreadState()
-                        || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)
+                        || !waitForRetry(failure, exception, chooseRetryNanos(failure, backoffNanos), deadlineNanos)
                         || !waitForRunningTasks(attempt, timeout, deadlineNanos) || !attempt.canRetry(exception)) {
                     attempt.addOmissionReason(exception);
                     throw exception;
@@ -153,6 +170,18 @@ public final class Retries {
         long adviceMicros = Integer.toUnsignedLong(failure.getError().getRetryAfterUs());
         return adviceMicros == 0 ? System.nanoTime() + ThreadLocalRandom.current().nextLong(backoffNanos)
                 : failure.getArrivalNanos() + TimeUnit.MICROSECONDS.toNanos(adviceMicros);
+    }
+
+    /** Returns whether the next attempt may start. If too many threads wait, workFailure gets that reason. */
+    private static boolean waitForRetry(
+            XalogException failure, Exception workFailure, long retryNanos, long deadlineNanos) {
+        RequestThreads threads = requestThreads;
+        if (failure.getCode() == ErrorCode.ERROR_CODE_LOCK_CONFLICT && retryNanos - deadlineNanos < 0
+                && !threads.tryWaitForTurn(retryNanos)) {
+            workFailure.addSuppressed(new IllegalStateException(threads.describeRefusal(failure.getMessage())));
+            return false;
+        }
+        return sleepUntil(retryNanos, deadlineNanos);
     }
 
     /** Returns false at once if the sleep would end after the deadline, or the thread is interrupted. */

@@ -1,0 +1,31 @@
+# One benchmark for the main job
+
+## Problem
+
+[The run at full size](full-size.md) used scripts outside the project. Inside it, four programs each gave a part: two Rust rooflines without groups or without a booking's stores, a C++ echo program without syncs, and a time breakdown without Narayana. None had a network, so nothing counted round trips, which decide both the latency and a hot row's capacity.
+
+## The delay
+
+| Option | Result |
+|---|---|
+| netem† | Our kernel is built without it |
+| A TCP proxy for each member† | An earlier one had one thread, and limited saturated runs. It cannot tell a client's zone, handshakes pass it without their round trips, and members must advertise its addresses |
+| **A network namespace for each zone, and a relay between their TUN devices** | Programs keep their addresses, and traffic within a zone never reaches the relay. Each of its threads serves one queue of every device |
+
+A namespace then looks like a host, so one machine runs the same steps as many. `ip netns` would leave mounts, which break the power-loss tests beside it, so an open descriptor keeps each namespace.
+
+## Steps without a controller
+
+Some hosts can only be given one command at a time, and their files be copied. So each step reads a plan file and the clock, and writes one small file. The plan has no placement, which every host computes alike.
+
+Each run has new stores and one load. Several loads on one preload would save seconds, but need an option that the jar of 4f113357 lacks, and that release is the control. For the same reason the Python code reads only the audit's output, and not the histograms.
+
+PostgreSQL runs under the JTA benchmark's own deployment, without any delay. That favours it, since it needs more round trips. Placing it in zones would have repeated its settings in Python.
+
+## The audit of 40 stores
+
+It scanned eight ranges of each store in parallel streams. The client waited with `CompletableFuture.get`, which in a `ForkJoinPool` starts a spare thread, and throws `RejectedExecutionException` beyond 256 of them. An application could meet that in the middle of a commit, so the client now waits on a semaphore. The audit has its own threads.
+
+## A rehearsal on separate machines
+
+The question: do the steps work where hosts share no file, no registry and no shell, and how large are their result files? One machine cannot show a dependence on a shared directory, on loopback addresses or on one clock.

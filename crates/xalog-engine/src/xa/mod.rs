@@ -9,9 +9,9 @@
 //! | Unknown | `Execute` | Active | [`execute`] |
 //! | Unknown | `Rollback` | Rolled back, so that a late `Execute` is refused | [`decisions`] |
 //! | Active | `Execute` with its token | Active; with a completion, prepared or committed | [`execute`] |
-//! | Active | `Prepare` | Prepared, or read-only if it has no write | [`execute`] |
+//! | Active | `Prepare` | Prepared, or read-only if it has no write | [`completion`] |
 //! | Active | A vote with `new_xid` | Renamed; the new XID has the vote | [`rename`] |
-//! | Active | A failed operation or the branch timeout | Rolled back | [`execute`] |
+//! | Active | A failed operation or the branch timeout | Rolled back | [`active_branch`] |
 //! | Active | `Rollback` | Rolled back | [`decisions`] |
 //! | Prepared | `Commit`, `Rollback` | Committed, rolled back; heuristic with a reason | [`decisions`] |
 //! | Prepared | `Rollback` with `UNLESS_VOTED` | Prepared and fenced | [`vote_fence`] |
@@ -22,8 +22,10 @@
 //! A repeated `Prepare` or decision gets its first answer while the state is unchanged. Any other request
 //! is refused by [`RequestError::from_state`]. [`update`] appends every decision.
 
+mod active_branch;
 pub mod authorization;
 pub mod commit_hold;
+mod completion;
 mod decisions;
 pub mod epoch_gaps;
 mod execute;
@@ -37,6 +39,7 @@ pub mod outcome_owners;
 pub mod prefetch;
 pub mod queries;
 pub mod range_shares;
+mod read;
 pub mod read_barrier;
 mod release_bounds;
 mod rename;

@@ -19,8 +19,8 @@ use crate::{
         workspace::Workspace,
     },
     xa::{
+        active_branch::take_token,
         authorization::{CallerPermissions, authorize_branch},
-        execute::take_token,
     },
 };
 

@@ -3,7 +3,7 @@
 //! `docs/architecture.md` explains how the parts fit together. The XA state machine is in `xa`.
 //!
 //! Mutexes are taken in this order: the segment table, branch shards (ascending), the claims of XIDs, the known timelines,
-//! a branch's workspace, escrow counters (by key), the lock table's sweep, one of its buckets, its range table, its partitions
+//! a branch's workspace, escrow rows (by key), the lock table's sweep, one of its buckets, its range table, its partitions
 //! (ascending), its wide ranges.
 //! None is held across a wait for the disk.
 

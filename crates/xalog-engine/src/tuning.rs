@@ -17,7 +17,16 @@ pub const BRANCH_SHARD_COUNT: usize = 256;
 /// A long request lets other tasks run after this many operations.
 pub const YIELD_INTERVAL: usize = 256;
 /// Keeps a commit record small enough for the spare segments of a full volume.
-pub const MAX_COUNTER_WRITE_BYTES: usize = 512 << 10;
+pub const MAX_MERGED_WRITE_BYTES: usize = 512 << 10;
+/// Each commit of an `Update` copies and logs the whole value, under the row's mutex.
+pub const MAX_UPDATED_VALUE_LENGTH: usize = 4096;
+/// Of one operation, and of one branch's lock on one key.
+pub const MAX_FIELD_COUNT: usize = 64;
+/// A row keeps the state of this many fields after their last reservation.
+pub const MAX_IDLE_COUNTER_COUNT: usize = 8;
+/// A commit makes the damage of an unreadable row permanent, so it repeats a read that a transient fault may have failed.
+pub const RESTORED_ROW_READ_COUNT: usize = 3;
+pub const RESTORED_ROW_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 // Branch memory
 
@@ -26,8 +35,10 @@ pub const BRANCH_OVERHEAD: usize = 512;
 pub const LOCK_OVERHEAD: usize = 512;
 /// Of a locked key: in its branch, in the lock table, and in a checkpoint that is being written or read.
 pub const KEY_COPY_COUNT: usize = 3;
-/// Estimated bytes of a counter that one branch holds alone.
+/// Estimated bytes of a counter or an added field that one branch holds alone.
 pub const COUNTER_OVERHEAD: usize = 1024;
+/// Likewise for a field that it reads.
+pub const FIELD_OVERHEAD: usize = 256;
 /// All threads share the memory counters, so a branch updates them in steps of at least this size.
 pub const MEMORY_RESERVATION_STEP: usize = 4096;
 /// A read takes this much without a reservation, so reads that wait for a lock cannot exclude small
@@ -163,9 +174,11 @@ pub const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(1);
 pub const EXTENSION_PERIOD_RATIO: u32 = 8;
 /// A key is hot if it has two of this many consecutive refusals of its node.
 pub const HOT_KEY_REFUSAL_INTERVAL: u32 = 16;
-/// Increments queue behind a request that waits for the escrow holders, so that it cannot starve. Once the
+/// Increments and locks on fields queue behind a request that waits for the escrow holders, so that it cannot starve. Once the
 /// oldest holder has had its lock for this long, they pass that request instead.
 pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);
+/// A request for fields passes this many waiters with which it has no conflict, which bounds its work.
+pub const MAX_PASSED_WAITER_COUNT: usize = 1024;
 /// Every decision wakes all waiting increments, so their number bounds its work.
 pub const MAX_ESCROW_WAITER_COUNT: usize = 16;
 /// Bounds the search for an outcome within an increment's bounds, which holds the counter's mutex.

@@ -1,4 +1,4 @@
-//! Turns records into committed branches. A commit record has only its counters, and names the prepare record with its
+//! Turns records into committed branches. A commit record has only the rows that it adds to, and names the prepare record with its
 //! other writes.
 
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
@@ -160,7 +160,7 @@ impl ChangeDecoder {
             _ => Vec::new(),
         };
         let mut own_changes = list_changes(record, &writes, &self.key_prefix)?;
-        self.overlay.adjust_counters(&mut own_changes);
+        self.overlay.add_included_deltas(&mut own_changes);
         changes.extend(own_changes);
         let cached_changes = cached_changes.unwrap_or_default();
         if changes.is_empty() && cached_changes.as_bytes().is_empty() {

@@ -1,7 +1,7 @@
 //! The branches in doubt whose writes a consumer has loaded with its snapshot.
 //!
 //! The feed continues as if their commits preceded the snapshot's position. It omits those commits, and until each adds
-//! that branch's increments to the counters that other commits log. Its puts and deletes need nothing, because it locks
+//! that branch's deltas to the counters and fields that other commits log. Its puts and deletes need nothing, because it locks
 //! their keys. Every position lists the branches that remain, so a consumer can resume anywhere.
 
 use std::{collections::BTreeMap, ops::ControlFlow};
@@ -26,7 +26,8 @@ const ENTRY_OVERHEAD: usize = 128;
 /// One that writes under the feed's prefix.
 struct WritingBranch {
     id: BranchId,
-    deltas: Vec<(Vec<u8>, i64)>,
+    /// Each with its key and offset.
+    deltas: Vec<(Vec<u8>, u32, i64)>,
 }
 
 #[derive(Default)]
@@ -36,8 +37,8 @@ pub(crate) struct SnapshotOverlay {
     loaded_sequence: u64,
     writing_branches: BTreeMap<u64, WritingBranch>,
     memory_bytes: usize,
-    /// By key, of the branches that are always included. They wrap, because only a counter's value must fit 64 bits.
-    delta_sums: BTreeMap<Vec<u8>, i64>,
+    /// By key and offset, of the branches that are always included. They wrap, because only a field's value must fit 64 bits.
+    delta_sums: BTreeMap<Vec<u8>, BTreeMap<u32, i64>>,
     /// The branches whose increments the snapshot shows only if they commit. Each later value of those counters
     /// depends on that, so `lookahead` finds their decisions before the feed starts.
     awaited_branches: BTreeMap<u64, WritingBranch>,
@@ -67,7 +68,7 @@ impl SnapshotOverlay {
             self.loaded_sequence = sequence;
             let Some(branch) = read_branch(log, sequence, finder, key_prefix)? else { continue };
             self.memory_bytes +=
-                branch.deltas.iter().map(|(key, _)| 2 * (ENTRY_OVERHEAD + key.len())).sum::<usize>()
+                branch.deltas.iter().map(|(key, ..)| 2 * (ENTRY_OVERHEAD + key.len())).sum::<usize>()
                     + ENTRY_OVERHEAD;
             if self.memory_bytes > MAX_MEMORY_BYTES {
                 return Err(StreamError::InvalidPosition(format!(
@@ -92,10 +93,14 @@ impl SnapshotOverlay {
     }
 
     fn add_to_sums(&mut self, branch: &WritingBranch, sign: i64) {
-        for (key, delta) in &branch.deltas {
-            let sum = self.delta_sums.entry(key.clone()).or_default();
+        for (key, offset, delta) in &branch.deltas {
+            let sums = self.delta_sums.entry(key.clone()).or_default();
+            let sum = sums.entry(*offset).or_default();
             *sum = sum.wrapping_add(delta.wrapping_mul(sign));
             if *sum == 0 {
+                sums.remove(offset);
+            }
+            if sums.is_empty() {
                 self.delta_sums.remove(key);
             }
         }
@@ -154,12 +159,14 @@ impl SnapshotOverlay {
     }
 
     /// For the writes of a commit record.
-    pub fn adjust_counters(&self, changes: &mut [RowChange]) {
+    pub fn add_included_deltas(&self, changes: &mut [RowChange]) {
         for RowChange { key, value, .. } in changes {
-            if let Some(sum) = self.delta_sums.get(key)
-                && let Some(Ok(bytes)) = value.as_deref_mut().map(<&mut [u8; 8]>::try_from)
-            {
-                *bytes = i64::from_be_bytes(*bytes).wrapping_add(*sum).to_be_bytes();
+            for (offset, sum) in self.delta_sums.get(key).into_iter().flatten() {
+                let field =
+                    value.as_mut().and_then(|value| value.get_mut(*offset as usize..)?.first_chunk_mut());
+                if let Some(bytes) = field {
+                    *bytes = i64::from_be_bytes(*bytes).wrapping_add(*sum).to_be_bytes();
+                }
             }
         }
     }
@@ -175,8 +182,8 @@ fn read_branch(
     let LogRecord::Prepare(vote) = finder.visit_record(log, sequence, decode_record)? else {
         return Err(StreamError::InvalidPosition(format!("record {sequence} is not a vote")));
     };
-    let deltas = vote.list_increments().filter_map(|(key, increment)| {
-        Some((strip_row_space(key, key_prefix)?.to_vec(), increment.reservation.delta as i64))
+    let deltas = vote.list_adds().filter_map(|(key, add)| {
+        Some((strip_row_space(key, key_prefix)?.to_vec(), add.offset, add.reservation.delta as i64))
     });
     let mut written_keys = vote.keys.iter().filter(|locked| locked.access.is_write());
     let has_write = written_keys.any(|locked| strip_row_space(&locked.key, key_prefix).is_some());

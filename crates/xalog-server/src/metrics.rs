@@ -117,7 +117,8 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         released_ranges = status.released_range_count, "XID ranges whose outcomes are released";
         branch_memory_bytes = status.branch_memory_bytes, "Memory for buffered writes, locks and waiting requests";
         lock_waits_total = status.lock_wait_count, "Lock requests that had to wait";
-        escrow_waits_total = status.escrow_wait_count, "Waits of increments for the decisions of other increments";
+        escrow_waits_total = status.escrow_wait_count, "Waits of increments and field adds for the decisions of other ones";
+        whole_row_conflicts_total = status.whole_row_conflict_count, "Requests for a whole row that conflicted with its increments or field adds";
         lock_conflicts_total = status.lock_conflict_count, "Lock requests that were refused";
         congestion_conflicts_total = status.congestion_conflict_count, "Lock conflicts that told the client to reduce its concurrency limit";
         log_bytes = status.log_bytes, "Size of all segment files";

@@ -29,7 +29,7 @@ use self::{
     locks::{Lock, has_common_counter, has_conflict, list_upgrades},
     rows::Rows,
 };
-pub use self::{branch::Phase, counters::parse_counter, rows::SCAN_RESPONSE_BYTES, snapshots::SnapshotModel};
+pub use self::{branch::Phase, counters::CounterId, rows::SCAN_RESPONSE_BYTES, snapshots::SnapshotModel};
 
 /// How long after its timeout an active branch may still hold locks.
 const TIMEOUT_TOLERANCE: Duration = Duration::from_secs(3);
@@ -54,7 +54,7 @@ struct Call {
     request: Request,
     branch_index: Option<usize>,
     start_step: Step,
-    /// One for each operation, followed by the upgrades that its `read_committed` reads may need.
+    /// One for each operation, followed by the upgrades that they may need.
     locks: Vec<Lock>,
     /// Another branch or request may have held or awaited a conflicting lock during the call.
     is_contended: bool,

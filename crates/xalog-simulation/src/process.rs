@@ -13,7 +13,7 @@ use xalog_proto::{
 
 use crate::{
     coverage::Coverage,
-    model::{CallId, Model, Phase, abbreviate},
+    model::{CallId, CounterId, Model, Phase, abbreviate},
     requests::*,
     workload::Workload,
 };
@@ -252,20 +252,21 @@ impl Process<'_> {
         Ok(())
     }
 
-    /// Sends increments to held counters. A lost or surplus reservation or bound changes an answer.
+    /// Sends increments to held counters and fields. A lost or surplus reservation or bound changes an answer.
     async fn probe_reservations(&self, workload: &Workload) -> Result<()> {
-        let held_keys = workload
-            .keys
-            .iter()
-            .filter_map(|key| Some((key, self.model.borrow().get_counter_outcomes(key)?)));
-        let probes = held_keys.flat_map(|(key, (lowest, highest))| {
+        let counters = self.model.borrow().list_counter_outcomes();
+        let probes = counters.into_iter().flat_map(|(CounterId { key, offset }, lowest, highest)| {
             [
-                build_increment(key, 0, Some(lowest), Some(highest)),
-                build_increment(key, 0, Some(lowest.saturating_add(1)), None),
-                build_increment(key, 0, None, Some(highest.saturating_sub(1))),
-                build_increment(key, -10, None, None),
-                build_increment(key, 15, None, None),
+                (0, Some(lowest), Some(highest)),
+                (0, Some(lowest.saturating_add(1)), None),
+                (0, None, Some(highest.saturating_sub(1))),
+                (-10, None, None),
+                (15, None, None),
             ]
+            .map(|(delta, minimum, maximum)| match offset {
+                Some(offset) => build_update(&key, vec![build_field_add(offset, delta, minimum, maximum)]),
+                None => build_increment(&key, delta, minimum, maximum),
+            })
         });
         for (branch_index, probe) in workload.list_reservation_probe_indexes().zip(probes) {
             let xid = self.model.borrow().get_xid(branch_index);

@@ -1,9 +1,9 @@
 //! Constructors for operations and requests.
 
 use xalog_proto::{
-    Add, Check, CommitRequest, Completion, Delete, ExecuteRequest, ForgetRequest, Get, GetBranchRequest,
-    Increment, Operation, Put, ReadRequest, RecoverRequest, Request, RollbackRequest, Scan, Xid,
-    operation::Kind,
+    Add, Check, CommitRequest, Completion, Delete, ExecuteRequest, FieldAdd, FieldCheck, FieldOperation,
+    ForgetRequest, Get, GetBranchRequest, Increment, Operation, Put, ReadRequest, RecoverRequest, Request,
+    RollbackRequest, Scan, Update, Xid, field_operation, operation::Kind,
 };
 
 pub fn build_get(key: &[u8], for_update: bool) -> Operation {
@@ -24,6 +24,23 @@ pub fn build_add(key: &[u8], delta: i64, minimum: Option<i64>) -> Operation {
 
 pub fn build_increment(key: &[u8], delta: i64, minimum: Option<i64>, maximum: Option<i64>) -> Operation {
     Operation { kind: Some(Kind::Increment(Increment { key: key.into(), delta, minimum, maximum })) }
+}
+
+pub fn build_update(key: &[u8], fields: Vec<FieldOperation>) -> Operation {
+    Operation { kind: Some(Kind::Update(Update { key: key.into(), fields })) }
+}
+
+pub fn build_field_add(
+    offset: u32,
+    delta: i64,
+    minimum: Option<i64>,
+    maximum: Option<i64>,
+) -> FieldOperation {
+    FieldOperation { kind: Some(field_operation::Kind::Add(FieldAdd { offset, delta, minimum, maximum })) }
+}
+
+pub fn build_field_check(offset: u32, expected_value: Vec<u8>) -> FieldOperation {
+    FieldOperation { kind: Some(field_operation::Kind::Check(FieldCheck { offset, expected_value })) }
 }
 
 pub fn build_check(key: &[u8], expected_value: Option<Vec<u8>>) -> Operation {

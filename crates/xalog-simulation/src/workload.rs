@@ -9,12 +9,12 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use xalog_proto::{
-    Completion, ExecuteRequest, Get, Operation, PrepareRequest, ReadRequest, ReleaseOutcomesRequest, Request,
-    Scan, Xid, operation::Kind,
+    ByteRange, Completion, ExecuteRequest, FieldOperation, Get, Operation, PrepareRequest, ReadRequest,
+    ReleaseOutcomesRequest, Request, Scan, Xid, operation::Kind,
 };
 
 use crate::{
-    model::{Model, Phase, parse_counter},
+    model::{CounterId, Model, Phase},
     requests::*,
 };
 
@@ -66,6 +66,7 @@ enum OperationKind {
     Check,
     Scan,
     Increment,
+    Update,
 }
 
 /// Multiplies each weight by 0, 1 or 3, except the first.
@@ -116,6 +117,10 @@ pub struct Workload {
     is_last_committed: bool,
     /// Most increments go to this many of the last keys, so that each has many holders. 0 disables them.
     counter_count: usize,
+    /// The 8-byte fields in a value of those keys. With 1, they are counters too.
+    field_count: u32,
+    /// That a `Get` has ranges.
+    range_probability: f64,
     /// That an operation takes the key of the one before it.
     key_repeat_probability: f64,
     previous_key_index: usize,
@@ -139,7 +144,16 @@ impl Workload {
         ];
         let completions = [(Completion::Prepare, 3), (Completion::Commit, 3), (Completion::Unspecified, 2)];
         let counter_count = choose_one(random, &[0, 0, 1, 2, 3]);
-        let increment_weight = if counter_count == 0 { 0 } else { choose_one(random, &[4, 15, 40]) };
+        let escrow_weight = if counter_count == 0 { 0 } else { choose_one(random, &[4, 15, 40]) };
+        let (field_count, increment_weight, update_weight) = choose_one(
+            random,
+            &[
+                (1, escrow_weight, 0),
+                (1, escrow_weight, escrow_weight / 4),
+                (2, 1, escrow_weight),
+                (4, 0, escrow_weight),
+            ],
+        );
         Self {
             keys: generate_keys(random).into(),
             format_ids: choose_one(random, &[[0, 1], [i32::MIN, i32::MAX], [-2, 0x100]]),
@@ -155,6 +169,7 @@ impl Workload {
                     (Check, 1),
                     (Scan, 1),
                     (Increment, increment_weight),
+                    (Update, update_weight),
                 ],
             ),
             completion_weights: vary_weights(random, &completions),
@@ -165,6 +180,8 @@ impl Workload {
             read_committed_probability: choose_one(random, &[0.0, 0.2, 0.7]),
             is_last_committed: false,
             counter_count,
+            field_count,
+            range_probability: if update_weight == 0 { 0.0 } else { choose_one(random, &[0.1, 0.6, 0.9]) },
             key_repeat_probability: choose_one(random, &[0.0, 0.0, 0.1, 0.3]),
             previous_key_index: 0,
             next_branch_index: 0,
@@ -257,16 +274,30 @@ impl Workload {
     }
 
     fn generate_get(&mut self, key: &[u8], for_update_probability: f64) -> Operation {
-        let get = build_get(key, self.random.random_bool(for_update_probability));
+        let mut get = build_get(key, self.random.random_bool(for_update_probability));
+        if let Some(Kind::Get(Get { ranges, .. })) = &mut get.kind
+            && self.random.random_bool(self.range_probability)
+        {
+            *ranges = (0..self.random.random_range(1..=2)).map(|_| self.generate_range()).collect();
+        }
         self.vary_isolation(get)
     }
 
-    /// The bounds are near the committed value, so that the undecided increments determine the answer.
-    fn generate_increment(&mut self, model: &Model, key: &[u8]) -> Operation {
-        let value = match parse_counter(model.get_value(key).as_deref()) {
-            Err(_) if self.random.random_bool(0.7) => return self.generate_counter_put(key),
-            value => value.unwrap_or(0),
-        };
+    /// Usually a whole field, and sometimes parts of two, or bytes beyond the value.
+    fn generate_range(&mut self) -> ByteRange {
+        let offset = 8 * self.random.random_range(0..self.field_count);
+        match self.random.random_bool(0.85) {
+            true => ByteRange { offset, length: 8 },
+            false => ByteRange {
+                offset: offset + self.random.random_range(0..8),
+                length: self.random.random_range(1..=9),
+            },
+        }
+    }
+
+    /// Returns a delta and its bounds. They are near the committed `value`, so that the undecided increments determine the
+    /// answer.
+    fn generate_delta(&mut self, value: i64) -> (i64, Option<i64>, Option<i64>) {
         let delta = match self.random.random_bool(0.05) {
             true => choose_one(&mut self.random, &[i64::MIN, i64::MAX]),
             false => self.random.random_range(-6..=6),
@@ -276,24 +307,71 @@ impl Workload {
                 .random_bool(0.4)
                 .then(|| value.saturating_add(sign * self.random.random_range(-2..16)))
         });
+        (delta, minimum, maximum)
+    }
+
+    fn generate_increment(&mut self, model: &Model, key: &[u8]) -> Operation {
+        let value = match (CounterId { key: key.into(), offset: None })
+            .read_integer(model.get_value(key).as_deref())
+        {
+            Err(_) if self.random.random_bool(0.7) => return self.generate_counter_put(key),
+            value => value.unwrap_or(0),
+        };
+        let (delta, minimum, maximum) = self.generate_delta(value);
         build_increment(key, delta, minimum, maximum)
     }
 
+    /// Checks favour the last fields, and adds the first, so that many branches share the row.
+    fn generate_field_operation(&mut self, key: &[u8], value: &[u8]) -> FieldOperation {
+        let [first, second] = [(); 2].map(|()| self.generate_range());
+        let [low, high] = if first.offset < second.offset { [first, second] } else { [second, first] };
+        if self.random.random_bool(0.3) {
+            let bytes = value.get(high.offset as usize..).and_then(|rest| rest.get(..high.length as usize));
+            let expected_value = bytes.filter(|_| self.random.random_bool(0.95)).unwrap_or(&[1]);
+            return build_field_check(high.offset, expected_value.to_vec());
+        }
+        let integer = CounterId { key: key.into(), offset: Some(low.offset) }.read_integer(Some(value));
+        let (delta, minimum, maximum) = self.generate_delta(integer.unwrap_or(0));
+        build_field_add(low.offset, delta, minimum, maximum)
+    }
+
+    fn generate_update(&mut self, model: &Model, key: &[u8]) -> Operation {
+        let value = model.get_value(key).unwrap_or_default();
+        if value.len() < 8 * self.field_count as usize && self.random.random_bool(0.7) {
+            return self.generate_counter_put(key);
+        }
+        let count = choose_one(&mut self.random, &[1, 1, 1, 2, 2, 3]);
+        build_update(key, (0..count).map(|_| self.generate_field_operation(key, &value)).collect())
+    }
+
+    /// A value with several fields also has other bytes, which every update must keep.
     fn generate_counter_put(&mut self, key: &[u8]) -> Operation {
-        let origin = choose_one(&mut self.random, &[0, 1000, i64::MIN + 10, i64::MAX - 10]);
-        build_put(key, &(origin + self.random.random_range(-10..=10)).to_be_bytes())
+        let mut value = Vec::new();
+        for _ in 0..self.field_count {
+            let origin = choose_one(&mut self.random, &[0, 1000, i64::MIN + 10, i64::MAX - 10]);
+            value.extend((origin + self.random.random_range(-10..=10)).to_be_bytes());
+        }
+        if self.field_count > 1 {
+            value.extend(self.generate_value());
+        }
+        build_put(key, &value)
     }
 
     fn generate_operation(&mut self, model: &Model) -> Operation {
         let kind = choose_weighted(&mut self.random, &self.operation_weights);
         if !self.random.random_bool(self.key_repeat_probability) {
-            let counter_probability = if matches!(kind, OperationKind::Increment) { 0.9 } else { 0.0 };
+            let counter_probability = match kind {
+                OperationKind::Increment | OperationKind::Update => 0.9,
+                OperationKind::Get => self.range_probability,
+                _ => 0.0,
+            };
             self.previous_key_index = self.choose_key_index(counter_probability);
         }
         let key = self.keys[self.previous_key_index].clone();
         let is_counter = self.previous_key_index >= self.get_first_counter_index();
         match kind {
             OperationKind::Increment => self.generate_increment(model, &key),
+            OperationKind::Update => self.generate_update(model, &key),
             OperationKind::Put if is_counter && self.random.random_bool(0.7) => {
                 self.generate_counter_put(&key)
             }
@@ -447,7 +525,8 @@ impl Workload {
                         let mut read = if self.random.random_bool(0.3) {
                             self.generate_scan()
                         } else {
-                            let key = self.choose_key();
+                            let index = self.choose_key_index(self.range_probability.max(0.1));
+                            let key = self.keys[index].clone();
                             self.generate_get(&key, 0.0)
                         };
                         if let Some(

@@ -311,6 +311,7 @@ impl World {
             ("cleaned segments", status.cleaned_segment_count),
             ("lock waits", status.lock_wait_count),
             ("escrow waits", status.escrow_wait_count),
+            ("whole-row conflicts", status.whole_row_conflict_count),
             ("throttling periods", status.throttle_count),
             ("index repairs", status.index_repair_count),
             ("rebuilds", status.recovery.was_rebuilt.into()),

@@ -79,7 +79,10 @@ struct PendingRequest {
 }
 
 fn has_empty_result(operation: &Operation) -> bool {
-    matches!(operation.kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Increment(_) | Kind::Check(_)))
+    matches!(
+        operation.kind,
+        Some(Kind::Put(_) | Kind::Delete(_) | Kind::Increment(_) | Kind::Update(_) | Kind::Check(_))
+    )
 }
 
 fn may_fail_condition(operation: &Operation) -> bool {
@@ -87,7 +90,10 @@ fn may_fail_condition(operation: &Operation) -> bool {
 }
 
 fn is_write(operation: &Operation) -> bool {
-    matches!(operation.kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) | Kind::Increment(_)))
+    match &operation.kind {
+        Some(Kind::Update(update)) => update.has_add(),
+        kind => matches!(kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) | Kind::Increment(_))),
+    }
 }
 
 pub(crate) fn contains_write(branches: &[Branch]) -> bool {

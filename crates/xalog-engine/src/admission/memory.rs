@@ -11,12 +11,13 @@ use xalog_proto::OverloadLimit;
 use crate::{
     admission::OvercommitQueue,
     format::records::PrepareRecord,
+    locks::fields::Field,
     options::Limits,
     request_error::RequestError,
     space::estimate_vote_bytes,
     tuning::{
-        BRANCH_OVERHEAD, COUNTER_OVERHEAD, KEY_COPY_COUNT, LOCK_OVERHEAD, MEMORY_RESERVATION_STEP,
-        UNRESERVED_READ_BYTES,
+        BRANCH_OVERHEAD, COUNTER_OVERHEAD, FIELD_OVERHEAD, KEY_COPY_COUNT, LOCK_OVERHEAD,
+        MEMORY_RESERVATION_STEP, UNRESERVED_READ_BYTES,
     },
 };
 
@@ -117,6 +118,10 @@ impl MemoryCharge {
     }
 }
 
+pub fn estimate_field_memory(fields: &[Field]) -> usize {
+    fields.iter().map(|field| if field.is_add { COUNTER_OVERHEAD } else { FIELD_OVERHEAD }).sum()
+}
+
 /// Includes its copy in the bytes of a checkpoint, which are in memory while it is written, read or sent.
 fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
     let key_lengths = vote.keys.iter().map(|locked| locked.key.len());
@@ -126,7 +131,8 @@ fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
     BRANCH_OVERHEAD
         + 2 * vote.get_text_length()
         + lock_bytes
-        + vote.list_increments().count() * COUNTER_OVERHEAD
+        + vote.keys.iter().map(|locked| estimate_field_memory(locked.access.get_fields())).sum::<usize>()
+        + vote.list_merged_rows().map(|(_, value_length)| value_length as usize).sum::<usize>()
 }
 
 impl FlowControl {

@@ -13,7 +13,7 @@ mod requests;
 mod write_rate;
 
 pub use self::{
-    memory::{FlowControl, MemoryCharge},
+    memory::{FlowControl, MemoryCharge, estimate_field_memory},
     overcommit::OvercommitQueue,
     queue::{AdmissionQueue, AdmissionTicket},
 };

@@ -16,7 +16,10 @@ use xalog_proto::{BranchState, TransactionBranch};
 use crate::{format::branch_id::BranchId, locks::escrow::COUNTER_LENGTH};
 pub use crate::{
     format::keys::{KeyRange, ROW_SPACE},
-    locks::escrow::{CommittedValue, Reservation},
+    locks::{
+        escrow::{CommittedValue, Reservation, ReservedAdd},
+        fields::Field,
+    },
 };
 
 pub const VALUE_CHECKSUM_SIZE: u32 = 4;
@@ -26,7 +29,7 @@ const MAX_DECISIONS_LENGTH: usize = 1 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LogRecord {
     Prepare(Arc<PrepareRecord>),
-    /// Takes effect at once. A commit has a decision, and writes only its counters. A one-phase commit and a
+    /// Takes effect at once. A commit has a decision, and writes only the rows that it adds to. A one-phase commit and a
     /// heuristic decision have other writes too. `Forget` has one write only.
     Update {
         decision: Option<Decision>,
@@ -89,6 +92,16 @@ impl PrepareRecord {
             _ => None,
         })
     }
+
+    /// Those of counters too.
+    pub fn list_adds(&self) -> impl Iterator<Item = (&Key, ReservedAdd)> {
+        self.keys.iter().flat_map(|LockedKey { key, access }| access.list_adds().map(move |add| (key, add)))
+    }
+
+    /// The keys that a commit writes in its own record, each with the length of its value.
+    pub(crate) fn list_merged_rows(&self) -> impl Iterator<Item = (&LockedKey, u32)> {
+        self.keys.iter().filter_map(|locked| Some((locked, locked.access.get_merged_length()?)))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -115,9 +128,16 @@ pub enum Access {
         value: i64,
         replaced: Option<ReplacedValue>,
     },
-    /// The put that commits increments to a damaged value. Its payload has an invalid checksum, so reads
+    /// The put that commits increments or adds to a damaged value. Its payload has an invalid checksum, so reads
     /// fail even if the replaced value, which lacks the increments, becomes readable again.
     DamagedCounter {
+        replaced: Option<ReplacedValue>,
+    },
+    /// Only in a prepare record, since format 6.
+    Fields(Box<PreparedFields>),
+    /// The put that commits adds to fields, since format 6. Its payload is the whole value.
+    MergedRow {
+        length: u32,
         replaced: Option<ReplacedValue>,
     },
 }
@@ -127,7 +147,11 @@ impl Access {
         match self {
             Self::Shared => "shared",
             Self::Exclusive => "exclusive",
-            Self::Put { .. } | Self::Counter { .. } | Self::DamagedCounter { .. } => "put",
+            Self::Put { .. }
+            | Self::Counter { .. }
+            | Self::DamagedCounter { .. }
+            | Self::MergedRow { .. } => "put",
+            Self::Fields(_) => "fields",
             Self::Delete { .. } => "delete",
             Self::Increment(_) => "increment",
         }
@@ -135,14 +159,46 @@ impl Access {
 
     /// Whether a commit gives the key a new version.
     pub fn is_write(&self) -> bool {
-        !matches!(self, Self::Shared | Self::Exclusive)
+        self.get_stored_row().is_some() || self.get_merged_length().is_some()
+    }
+
+    /// What a commit adds to the value as it is then.
+    pub fn list_adds(&self) -> impl Iterator<Item = ReservedAdd> {
+        let (increment, adds) = match self {
+            Self::Increment(increment) => {
+                (Some(ReservedAdd { offset: 0, reservation: increment.reservation }), &[][..])
+            }
+            Self::Fields(fields) => (None, &fields.adds[..]),
+            _ => (None, &[][..]),
+        };
+        increment.into_iter().chain(adds.iter().copied())
+    }
+
+    /// The length of the value that results from [`Self::list_adds`], unless that is empty.
+    pub(crate) fn get_merged_length(&self) -> Option<u32> {
+        match self {
+            Self::Increment(_) => Some(COUNTER_LENGTH),
+            Self::Fields(fields) if !fields.adds.is_empty() => Some(fields.value_length),
+            _ => None,
+        }
+    }
+
+    /// The fields that a prepared branch locks. Empty if it locks the whole row.
+    pub fn get_fields(&self) -> &[Field] {
+        match self {
+            Self::Increment(_) => &[Field::COUNTER],
+            Self::Fields(fields) => &fields.locks,
+            _ => &[],
+        }
     }
 
     /// For a row that this record stores: the length of its value, unless it is a tombstone, and what it replaces.
     pub fn get_stored_row(&self) -> Option<(Option<u32>, Option<ReplacedValue>)> {
         match *self {
-            Self::Shared | Self::Exclusive | Self::Increment(_) => None,
-            Self::Put { length, replaced } => Some((Some(length), replaced)),
+            Self::Shared | Self::Exclusive | Self::Increment(_) | Self::Fields(_) => None,
+            Self::Put { length, replaced } | Self::MergedRow { length, replaced } => {
+                Some((Some(length), replaced))
+            }
             Self::Counter { replaced, .. } | Self::DamagedCounter { replaced } => {
                 Some((Some(COUNTER_LENGTH), replaced))
             }
@@ -160,6 +216,17 @@ pub struct PreparedIncrement {
     pub reservation: Reservation,
     /// As of the prepare record's position in the log.
     pub committed: CommittedValue,
+}
+
+/// Unlike [`PreparedIncrement`], it has no copy of the value, which would double the bytes that an update logs. After a
+/// restart, the next update or commit reads the row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PreparedFields {
+    pub locks: Vec<Field>,
+    /// One for each of `locks` that is an add.
+    pub adds: Vec<ReservedAdd>,
+    /// 0 without an add.
+    pub value_length: u32,
 }
 
 /// The value that a write makes dead. It lets a replay update segment utilization without reading
@@ -426,7 +493,8 @@ impl Serialize for Metadata<'_> {
     }
 }
 
-/// `values` has one value for each put of `content`. The result omits them if `payload` has them.
+/// `values` has one value for each [`Access::Put`] and [`Access::MergedRow`] of `content`. The result omits those of the
+/// puts if `payload` has them.
 pub(crate) fn encode_record(
     content: &LogRecord,
     values: &[&[u8]],
@@ -446,7 +514,11 @@ pub(crate) fn encode_record(
     let mut values = values.iter();
     for LockedKey { key, access } in keys {
         let value: &[u8] = match access {
-            Access::Put { .. } if payload.is_none() => values.next().expect("each put has a value"),
+            Access::Put { .. } if payload.is_some() => {
+                values.next();
+                continue;
+            }
+            Access::Put { .. } | Access::MergedRow { .. } => values.next().expect("each put has a value"),
             Access::Counter { value, .. } => &value.to_be_bytes(),
             Access::DamagedCounter { .. } => {
                 let value = [0; COUNTER_LENGTH as usize];
@@ -525,9 +597,9 @@ pub(crate) fn get_row_size(key: &[u8], value_length: u32) -> i64 {
     key.len() as i64 + i64::from(value_length) + ROW_OVERHEAD
 }
 
-/// An upper bound for the bytes that the counter at `key` adds to a commit record.
-pub(crate) fn get_counter_write_size(key: &[u8]) -> usize {
-    key.len() + 39
+/// An upper bound for the bytes that a counter or a merged row adds to a commit record.
+pub(crate) fn get_merged_write_size(key: &[u8], value_length: usize) -> usize {
+    key.len() + value_length + 31
 }
 
 /// Compresses decisions with their sequence numbers. XIDs of one manager differ in a few bytes only.

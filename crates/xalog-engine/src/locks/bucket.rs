@@ -41,7 +41,7 @@ pub struct ReleaseSequences {
 impl ReleaseSequences {
     pub fn get_release_sequence(&self, requested_mode: LockMode) -> ReleaseSequence {
         match requested_mode {
-            LockMode::Shared => self.shared_request_sequence,
+            LockMode::FieldRead | LockMode::Shared => self.shared_request_sequence,
             LockMode::Escrow | LockMode::Exclusive => self.exclusive_request_sequence,
         }
     }

@@ -246,7 +246,7 @@ impl ContentionPolicy {
             }
             LockMode::Exclusive => remaining_time + turn_length,
             // Requests that share the key need not return one by one.
-            LockMode::Shared | LockMode::Escrow => unscheduled_delay,
+            LockMode::FieldRead | LockMode::Shared | LockMode::Escrow => unscheduled_delay,
         }
     }
 }

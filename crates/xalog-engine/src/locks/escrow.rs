@@ -1,7 +1,7 @@
-//! Escrow counters: the undecided increments of one key, and which further ones they permit.
+//! Escrow: the undecided adds to one row, and which further ones they permit. A counter is a row with one field.
 //!
-//! The invariant: **whichever holders commit, in whichever order, each commit leaves the counter within
-//! that holder's bounds.** A yes vote can therefore always commit. See `journal/escrow.md`.
+//! The invariant: **whichever holders commit, in whichever order, each commit leaves each field within
+//! that holder's bounds.** A yes vote can therefore always commit. See `journal/escrow.md` and `journal/field-updates.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,16 +11,18 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::{
     format::records::ReplacedValue,
-    tuning::{MAX_ESCROW_SEARCH_LENGTH, MAX_ESCROW_WAITER_COUNT},
+    locks::fields::Field,
+    tuning::{MAX_ESCROW_SEARCH_LENGTH, MAX_ESCROW_WAITER_COUNT, MAX_IDLE_COUNTER_COUNT},
 };
 
 pub const COUNTER_LENGTH: u32 = 8;
 
-/// All increments of one counter by one branch.
+/// All adds to one field by one branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     /// A sum of deltas may need 65 bits.
@@ -54,7 +56,30 @@ impl Reservation {
     }
 }
 
-/// The committed state of a counter.
+/// A reservation on the integer at `offset` of a value.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReservedAdd {
+    pub offset: u32,
+    pub reservation: Reservation,
+}
+
+fn read_integer(value: &[u8], offset: u32) -> Option<i64> {
+    Some(i64::from_be_bytes(*value.get(offset as usize..)?.first_chunk()?))
+}
+
+impl ReservedAdd {
+    /// Returns false, and changes nothing, if `value` lacks the field or the sum is outside the bounds.
+    #[must_use]
+    pub(crate) fn apply_to(self, value: &mut [u8]) -> bool {
+        let sum = read_integer(value, self.offset).and_then(|integer| self.reservation.add_to(integer));
+        sum.map(|sum| {
+            value[self.offset as usize..][..COUNTER_LENGTH as usize].copy_from_slice(&sum.to_be_bytes())
+        })
+        .is_some()
+    }
+}
+
+/// The committed state of a counter, as prepare records and checkpoints store it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CommittedValue {
     pub value: i64,
@@ -76,8 +101,35 @@ impl CommittedValue {
     }
 }
 
-/// The counter of a key exists for as long as any branch has an escrow lock on it.
-pub type SharedCounter = Arc<Mutex<Counter>>;
+/// The committed state of a row that has escrow holders.
+#[derive(Clone, Debug)]
+pub struct CommittedRow {
+    /// `None` if it is damaged. The holders can still be decided, but the key stays damaged. An absent counter has zeros.
+    pub value: Option<Vec<u8>>,
+    pub version: u64,
+    /// What the next commit replaces. `None` if the key is absent.
+    pub location: Option<ReplacedValue>,
+}
+
+impl CommittedRow {
+    pub fn from_counter(counter: CommittedValue) -> Self {
+        let CommittedValue { value, version, location } = counter;
+        match counter.is_damaged() {
+            true => Self { value: None, version: 0, location },
+            false => Self { value: Some(value.to_be_bytes().into()), version, location },
+        }
+    }
+
+    pub fn to_counter(&self) -> CommittedValue {
+        let Self { value, version, location } = self;
+        let Some(value) = value else { return CommittedValue::from_damaged_value(*location) };
+        let value = read_integer(value, 0).expect("a counter has 8 bytes");
+        CommittedValue { value, version: *version, location: *location }
+    }
+}
+
+/// The escrow state of a key exists for as long as any branch has an escrow lock on it.
+pub type SharedRow = Arc<Mutex<EscrowRow>>;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum ReserveError {
@@ -87,11 +139,10 @@ pub enum ReserveError {
     Undecided,
 }
 
+/// The reservations on one field.
 #[derive(Default)]
-pub struct Counter {
-    /// `None` until a holder has read it. Afterwards only commits of holders change it.
-    pub committed: Option<CommittedValue>,
-    /// The newest decision of a prepared holder. A grant may reveal it.
+struct Counter {
+    /// The newest commit, or decision of a prepared holder. A grant may reveal it.
     decision_sequence: u64,
     negative_sum: i128,
     positive_sum: i128,
@@ -112,15 +163,6 @@ fn update_count(multiset: &mut BTreeMap<i128, i32>, element: i128, change: i32) 
 }
 
 impl Counter {
-    pub fn get_committed(&self) -> CommittedValue {
-        self.committed.expect("a counter is read before its first reservation")
-    }
-
-    /// The newest record on which a grant may depend.
-    pub fn get_revealed_sequence(&self) -> u64 {
-        self.get_committed().version.max(self.decision_sequence)
-    }
-
     /// `change` is 1 to add `reservation`, and -1 to remove it.
     fn count_reservation(&mut self, reservation: Reservation, change: i32) {
         let (negative, positive) = (reservation.delta.min(0), reservation.delta.max(0));
@@ -156,12 +198,8 @@ impl Counter {
         )
     }
 
-    fn check_reservation(&self, reservation: Reservation) -> Result<Reservation, ReserveError> {
-        if self.get_committed().is_damaged() {
-            // Only recovery reserves on such a counter, and its branches have voted already.
-            return Ok(reservation);
-        }
-        let (value, delta) = (i128::from(self.get_committed().value), reservation.delta);
+    fn check_reservation(&self, value: i64, reservation: Reservation) -> Result<Reservation, ReserveError> {
+        let (value, delta) = (i128::from(value), reservation.delta);
         let (lowest, highest) = (value + self.negative_sum, value + self.positive_sum);
         let (minimum, maximum) = reservation.get_bounds();
         if !self.may_have_outcome(minimum - delta - lowest, maximum - delta - lowest) {
@@ -175,15 +213,16 @@ impl Counter {
     }
 
     /// Extends the caller's `held` reservation by `increment`. An error changes nothing.
-    pub fn reserve_increment(
+    fn reserve_increment(
         &mut self,
+        value: i64,
         held: Option<Reservation>,
         increment: Reservation,
     ) -> Result<Reservation, ReserveError> {
         let combined = held.map_or(Some(increment), |held| held.append_increment(increment));
         let combined = combined.ok_or(ReserveError::Unsatisfiable)?;
         held.into_iter().for_each(|held| self.count_reservation(held, -1));
-        let result = self.check_reservation(combined);
+        let result = self.check_reservation(value, combined);
         result.as_ref().ok().or(held.as_ref()).into_iter().for_each(|kept| self.count_reservation(*kept, 1));
         if held.is_some() && result.is_ok() {
             // The sum may be nearer to zero than `held` was.
@@ -193,7 +232,7 @@ impl Counter {
     }
 
     /// Returns a channel that closes at the next release, or `None` if too many increments are waiting.
-    pub fn subscribe_to_release(&mut self, is_unlimited: bool) -> Option<oneshot::Receiver<()>> {
+    fn subscribe_to_release(&mut self, is_unlimited: bool) -> Option<oneshot::Receiver<()>> {
         // Removing those that have given up only before the vector grows keeps the cost of a call constant.
         if self.waiters.len() == self.waiters.capacity() {
             self.waiters.retain(|waiter| !waiter.is_closed());
@@ -204,11 +243,126 @@ impl Counter {
         Some(receiver)
     }
 
-    /// `decision_sequence` is 0 for a branch that was not prepared, because a crash releases that too.
-    pub fn release_reservation(&mut self, reservation: Option<Reservation>, decision_sequence: u64) {
+    fn release_reservation(&mut self, reservation: Option<Reservation>, decision_sequence: u64) {
         reservation.into_iter().for_each(|reservation| self.count_reservation(reservation, -1));
         self.decision_sequence = self.decision_sequence.max(decision_sequence);
         self.waiters.clear();
+    }
+}
+
+#[derive(Default)]
+pub struct EscrowRow {
+    /// `None` until a holder has read it. Afterwards only commits of holders change it.
+    committed: Option<CommittedRow>,
+    /// The newest record on which a field without a counter depends.
+    base_sequence: u64,
+    /// By offset.
+    counters: SmallVec<[(u32, Counter); 1]>,
+}
+
+impl EscrowRow {
+    pub fn get_committed(&self) -> Option<&CommittedRow> {
+        self.committed.as_ref()
+    }
+
+    /// Takes `stored` as the committed state, unless it has one: another holder can have committed since the caller's read
+    /// only after it has set the state itself. Returns false, and changes nothing, if `stored` violates a restored
+    /// reservation.
+    #[must_use]
+    pub fn load_committed(&mut self, stored: CommittedRow) -> bool {
+        if self.committed.is_some() {
+            return true;
+        }
+        let permits_reservations = |value: &Vec<u8>| {
+            self.counters.iter().all(|(offset, counter)| {
+                let integer = read_integer(value, *offset);
+                integer
+                    .is_some_and(|integer| counter.check_reservation(integer, Reservation::default()).is_ok())
+            })
+        };
+        let is_valid = stored.value.as_ref().is_none_or(permits_reservations);
+        if is_valid {
+            self.base_sequence = self.base_sequence.max(stored.version);
+            self.committed = Some(stored);
+        }
+        is_valid
+    }
+
+    /// The newest record on which a grant or a read of `field` may depend. The commits of other fields change no answer, so a
+    /// read of a hot row's stable fields waits for no sync. An add may also reveal the commit of a branch that has read its
+    /// field.
+    pub fn get_revealed_sequence(&self, field: Field) -> u64 {
+        let overlaps = |offset: u32| Field::for_add(offset).conflicts_with(Field { is_add: false, ..field });
+        let counters = self.counters.iter().filter(|(offset, _)| overlaps(*offset));
+        let version =
+            self.committed.as_ref().filter(|_| field.is_add).map_or(0, |committed| committed.version);
+        counters.map(|(_, counter)| counter.decision_sequence).fold(self.base_sequence.max(version), u64::max)
+    }
+
+    fn get_counter(&mut self, offset: u32) -> &mut Counter {
+        let index = self.counters.iter().position(|(other, _)| *other == offset).unwrap_or_else(|| {
+            self.counters.push((offset, Counter::default()));
+            self.counters.len() - 1
+        });
+        &mut self.counters[index].1
+    }
+
+    /// Extends the caller's `held` reservation by `add`. The committed value has that field. An error changes nothing.
+    pub fn reserve_add(
+        &mut self,
+        held: Option<Reservation>,
+        add: ReservedAdd,
+    ) -> Result<Reservation, ReserveError> {
+        let integer = self.committed.as_ref().and_then(|row| read_integer(row.value.as_ref()?, add.offset));
+        let integer = integer.expect("the caller has checked the committed value");
+        let result = self.get_counter(add.offset).reserve_increment(integer, held, add.reservation);
+        self.remove_idle_counters();
+        result
+    }
+
+    /// For a branch that has voted before a restart. [`Self::load_committed`] checks it.
+    pub fn restore_add(&mut self, add: ReservedAdd) {
+        self.get_counter(add.offset).count_reservation(add.reservation, 1);
+    }
+
+    /// Returns a channel that closes at the next release at `offset`, or `None` if too many adds are waiting.
+    pub fn subscribe_to_release(&mut self, offset: u32, is_unlimited: bool) -> Option<oneshot::Receiver<()>> {
+        self.get_counter(offset).subscribe_to_release(is_unlimited)
+    }
+
+    /// `decision_sequence` is 0 for the rollback of a branch that was not prepared, because a crash releases that too.
+    pub fn release_adds(&mut self, adds: impl Iterator<Item = ReservedAdd>, decision_sequence: u64) {
+        for add in adds {
+            self.get_counter(add.offset).release_reservation(Some(add.reservation), decision_sequence);
+        }
+        self.remove_idle_counters();
+    }
+
+    /// The value that a commit of `adds` leaves now, or `None` if it is damaged.
+    pub fn merge_adds(&self, mut adds: impl Iterator<Item = ReservedAdd>) -> Option<Vec<u8>> {
+        let mut value = self.committed.as_ref().expect("a row is read before a commit").value.clone()?;
+        assert!(adds.all(|add| add.apply_to(&mut value)), "a granted reservation can always commit");
+        Some(value)
+    }
+
+    /// `committed` is the result of a holder's commit of `adds`.
+    pub fn commit_adds(&mut self, adds: impl Iterator<Item = ReservedAdd>, committed: CommittedRow) {
+        let previous_version = self.committed.as_ref().map(|previous| previous.version);
+        assert!(previous_version < Some(committed.version), "the versions of a row must ascend");
+        self.release_adds(adds, committed.version);
+        self.committed = Some(committed);
+    }
+
+    /// One holder in doubt keeps the row's state for hours, and no branch is charged for a counter without a reservation.
+    fn remove_idle_counters(&mut self) {
+        if self.counters.len() > MAX_IDLE_COUNTER_COUNT {
+            self.counters.retain(|(_, counter)| {
+                let is_idle = counter.magnitudes.is_empty();
+                self.base_sequence =
+                    self.base_sequence.max(if is_idle { counter.decision_sequence } else { 0 });
+                !is_idle
+            });
+        }
     }
 }
 
@@ -236,17 +390,15 @@ mod tests {
     fn grants_and_refusals_match_an_enumeration_of_all_outcomes() {
         let (mut random, mut result_counts) = (StdRng::seed_from_u64(1), [0; 3]);
         for origin in [0, i64::MIN + 12, i64::MAX - 12] {
-            let committed = Some(CommittedValue { value: origin, ..CommittedValue::default() });
-            let mut counter = Counter { committed, ..Counter::default() };
+            let (mut counter, mut value) = (Counter::default(), origin);
             let (mut branches, mut held) = (vec![Vec::new(); 4], [None; 4]);
             for _ in 0..10_000 {
-                let (index, value) = (random.random_range(0..4), counter.get_committed().value);
+                let index = random.random_range(0..4);
                 if random.random_bool(0.3) {
                     let sum = apply_increments(value, std::mem::take(&mut branches[index]).iter());
                     assert_eq!(held[index].unwrap_or(Reservation::default()).add_to(value), sum);
                     counter.release_reservation(held[index].take(), 0);
-                    let value = if random.random_bool(0.5) { sum.unwrap() } else { value };
-                    counter.committed = Some(CommittedValue { value, ..CommittedValue::default() });
+                    value = if random.random_bool(0.5) { sum.unwrap() } else { value };
                     continue;
                 }
                 let increment = Reservation {
@@ -256,7 +408,7 @@ mod tests {
                 };
                 branches[index].push(increment);
                 let is_safe = !list_outcomes(value, &branches).contains(&None);
-                let result = counter.reserve_increment(held[index], increment);
+                let result = counter.reserve_increment(value, held[index], increment);
                 assert_eq!(result.is_ok(), is_safe, "value {value}, branch {index} of {branches:?}");
                 match result {
                     Ok(reservation) => {

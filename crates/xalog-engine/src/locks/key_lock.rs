@@ -1,35 +1,31 @@
 //! The holders and waiters of one key.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{collections::BTreeMap, mem::take};
 
-use foldhash::fast::FixedState;
 use tokio::{sync::oneshot, time::Instant};
 use xalog_index::Key;
 
-use super::{Grant, LockMode, ReleaseSequence, wait_queue::WaitQueue};
-use crate::{format::branch_id::BranchId, locks::escrow::SharedCounter, tuning::STALLED_HOLD_TIME};
+use super::{
+    Grant, LockMode, ReleaseSequence,
+    escrow::SharedRow,
+    fields::{Field, FieldCounts, have_conflict},
+    holders::{Hold, Holder, Holders},
+    wait_queue::WaitQueue,
+};
+use crate::{
+    format::branch_id::BranchId,
+    tuning::{MAX_WAITER_SEARCH_LENGTH, STALLED_HOLD_TIME},
+};
 
-#[derive(Clone, Copy)]
-pub struct Hold {
-    pub grant_time: Instant,
-    /// As in [`super::WaitLimit`].
-    pub retry_start_time: Option<Instant>,
-}
-
-struct Holder {
-    owner: BranchId,
-    /// Counts the grants of this lock.
-    grant_number: u64,
-    hold: Hold,
-}
-
-/// What only a key that several requests use needs. A sole holder costs no allocation.
+/// What only a key with locks on its fields needs.
 #[derive(Default)]
-struct Sharing {
-    /// The holders after the oldest, by grant number. Every prepared branch of a node may share one key.
-    later_holders: BTreeMap<u64, Holder>,
-    grant_numbers: HashMap<BranchId, u64, FixedState>,
-    observers: BTreeMap<ObserverId, oneshot::Sender<ReleaseSequence>>,
+struct FieldLocks {
+    /// The holders with [`LockMode::FieldRead`].
+    readers: Holders,
+    /// Of those, and of the holders with [`LockMode::Escrow`].
+    counts: FieldCounts,
+    /// Dropped with the last escrow lock, because other writers do not update it.
+    row: Option<SharedRow>,
 }
 
 /// A grant number and a request's owner, which waits until no holder has a lower one.
@@ -37,13 +33,13 @@ pub type ObserverId = (u64, BranchId);
 
 pub struct KeyLock {
     pub key: Key,
-    /// Meaningful only while there is a holder.
-    pub mode: LockMode,
-    oldest_holder: Option<Holder>,
+    /// That of `holders`, and meaningful only while there is one.
+    mode: LockMode,
+    /// All but those with [`LockMode::FieldRead`], which can hold the key beside them.
+    holders: Holders,
     grant_count: u64,
-    sharing: Option<Box<Sharing>>,
-    /// Dropped with the last escrow lock, because other writers do not update it.
-    pub counter: Option<SharedCounter>,
+    field_locks: Option<Box<FieldLocks>>,
+    observers: BTreeMap<ObserverId, oneshot::Sender<ReleaseSequence>>,
     pub waiters: WaitQueue,
 }
 
@@ -52,138 +48,198 @@ impl KeyLock {
         Self {
             key,
             mode: LockMode::Shared,
-            oldest_holder: None,
+            holders: Holders::default(),
             grant_count: 0,
-            sharing: None,
-            counter: None,
+            field_locks: None,
+            observers: BTreeMap::new(),
             waiters: WaitQueue::default(),
         }
     }
 
+    fn get_field_readers(&self) -> Option<&Holders> {
+        self.field_locks.as_ref().map(|locks| &locks.readers).filter(|readers| !readers.is_empty())
+    }
+
     pub fn is_unused(&self) -> bool {
-        self.oldest_holder.is_none() && self.waiters.is_empty()
+        self.holders.is_empty() && self.waiters.is_empty() && self.get_field_readers().is_none()
     }
 
     pub fn is_held_for_writing(&self) -> bool {
-        self.mode.is_write() && self.oldest_holder.is_some()
+        self.mode.is_write() && !self.holders.is_empty()
     }
 
-    /// Whether a write lock is held or awaited. A shared request waits only for one of those,
+    pub fn has_escrow_holder(&self) -> bool {
+        self.mode == LockMode::Escrow && !self.holders.is_empty()
+    }
+
+    /// Whether a write lock is held or awaited. A request that only reads waits for nothing else,
     /// so any waiter implies one.
     pub fn has_writer(&self) -> bool {
         self.is_held_for_writing() || !self.waiters.is_empty()
     }
 
-    /// Whether the waiters wait for an escrow holder that may stay undecided for hours.
-    pub fn has_stalled_escrow(&self) -> bool {
-        self.mode == LockMode::Escrow
-            && self
-                .oldest_holder
-                .as_ref()
-                .is_some_and(|holder| holder.hold.grant_time.elapsed() >= STALLED_HOLD_TIME)
+    /// The holders of each mode, oldest first.
+    fn list_groups(&self) -> impl Iterator<Item = (LockMode, &Holders)> {
+        let field_readers = self.get_field_readers().map(|readers| (LockMode::FieldRead, readers));
+        [(self.mode, &self.holders)].into_iter().chain(field_readers)
     }
 
+    /// Whether the first waiter waits for a holder of fields that may stay undecided for hours.
+    pub fn has_stalled_queue(&self) -> bool {
+        let Some(waiter) = self.waiters.front() else { return false };
+        self.list_groups().filter(|(mode, _)| mode.has_fields()).any(|(mode, holders)| {
+            let is_stalled = |holder: &&Holder| holder.hold.grant_time.elapsed() >= STALLED_HOLD_TIME;
+            holders.list_holders().take_while(is_stalled).enumerate().any(|(index, holder)| {
+                index >= MAX_WAITER_SEARCH_LENGTH
+                    || !mode.is_compatible_with(waiter.mode)
+                    || have_conflict(&holder.fields, &waiter.fields)
+            })
+        })
+    }
+
+    /// Of a holder that only reads fields, if the key has no other.
     pub fn get_oldest_hold(&self) -> Option<Hold> {
-        self.oldest_holder.as_ref().map(|holder| holder.hold)
+        self.list_groups().find_map(|(_, holders)| holders.get_oldest()).map(|holder| holder.hold)
     }
 
-    /// Oldest first.
-    pub fn list_holders(&self) -> impl Iterator<Item = &BranchId> {
-        let later_holders = self.sharing.iter().flat_map(|sharing| sharing.later_holders.values());
-        self.oldest_holder.iter().chain(later_holders).map(|holder| &holder.owner)
-    }
-
-    fn is_oldest_holder(&self, owner: &BranchId) -> bool {
-        self.oldest_holder.as_ref().is_some_and(|holder| holder.owner == *owner)
-    }
-
-    pub fn has_holder(&self, owner: &BranchId) -> bool {
-        self.is_oldest_holder(owner)
-            || self.sharing.as_ref().is_some_and(|sharing| sharing.grant_numbers.contains_key(owner))
-    }
-
-    pub fn has_other_holder(&self, owner: &BranchId) -> bool {
-        self.list_holders().any(|holder| holder != owner)
-    }
-
-    /// `mode` is compatible with every other holder's.
-    pub fn add_holder(&mut self, owner: &BranchId, mode: LockMode, retry_start_time: Option<Instant>) {
-        if self.has_holder(owner) {
-            self.mode = self.mode.combine_with(mode);
-            self.counter.take_if(|_| self.mode != LockMode::Escrow);
-            return;
-        }
-        let holder = Holder {
-            owner: owner.clone(),
-            grant_number: self.grant_count,
-            hold: Hold { grant_time: Instant::now(), retry_start_time },
-        };
-        self.grant_count += 1;
-        if self.oldest_holder.is_none() {
-            (self.oldest_holder, self.mode) = (Some(holder), mode);
-        } else {
-            let sharing = self.sharing.get_or_insert_default();
-            sharing.grant_numbers.insert(owner.clone(), holder.grant_number);
-            sharing.later_holders.insert(holder.grant_number, holder);
-        }
-    }
-
-    /// Keeps the hold's position among the holders. `new_owner` is no holder.
-    pub fn rename_holder(&mut self, owner: &BranchId, new_owner: &BranchId) {
-        if let Some(holder) = self.oldest_holder.as_mut().filter(|holder| holder.owner == *owner) {
-            holder.owner = new_owner.clone();
-        } else if let Some(sharing) = &mut self.sharing
-            && let Some(grant_number) = sharing.grant_numbers.remove(owner)
-        {
-            sharing.grant_numbers.insert(new_owner.clone(), grant_number);
-            sharing.later_holders.entry(grant_number).and_modify(|holder| holder.owner = new_owner.clone());
-        }
-    }
-
-    /// Returns whether `owner` was a holder.
-    pub fn remove_holder(&mut self, owner: &BranchId) -> bool {
-        if !self.is_oldest_holder(owner) {
-            let remove =
-                |sharing: &mut Sharing| sharing.later_holders.remove(&sharing.grant_numbers.remove(owner)?);
-            return self.sharing.as_deref_mut().and_then(remove).is_some();
-        }
-        self.oldest_holder = self.sharing.as_mut().and_then(|sharing| {
-            let (_, holder) = sharing.later_holders.pop_first()?;
-            sharing.grant_numbers.remove(&holder.owner);
-            Some(holder)
+    /// Finds a holder that satisfies `is_match`. With `has_conflict`, it also conflicts with `mode` or `fields`.
+    pub fn find_holder(
+        &self,
+        mode: LockMode,
+        fields: &[Field],
+        has_conflict: bool,
+        is_match: impl Fn(&BranchId) -> bool,
+    ) -> Option<BranchId> {
+        let holder = self.list_groups().find_map(|(held_mode, holders)| {
+            let mut matches = holders.list_holders().filter(|holder| is_match(&holder.owner));
+            if !has_conflict || !held_mode.is_compatible_with(mode) {
+                matches.next()
+            } else if self.has_field_conflict(fields) {
+                matches.find(|holder| have_conflict(&holder.fields, fields))
+            } else {
+                None
+            }
         });
-        self.counter.take_if(|_| self.oldest_holder.is_none());
-        true
+        holder.map(|holder| holder.owner.clone())
+    }
+
+    pub fn get_held_mode(&self, owner: &BranchId) -> Option<LockMode> {
+        self.list_groups().find(|(_, holders)| holders.contains(owner)).map(|(mode, _)| mode)
+    }
+
+    fn has_field_conflict(&self, fields: &[Field]) -> bool {
+        !fields.is_empty()
+            && self.field_locks.as_ref().is_some_and(|locks| locks.counts.conflicts_with(fields))
+    }
+
+    /// Whether the other holders permit a request of `owner`, as in [`super::LockTable::acquire_fields`].
+    pub fn permits_request(&self, owner: &BranchId, mode: LockMode, fields: &[Field]) -> bool {
+        let is_compatible = |(held_mode, holders): (LockMode, &Holders)| {
+            mode.is_compatible_with(held_mode) || !holders.has_other_holder(owner)
+        };
+        self.list_groups().all(is_compatible) && !self.has_field_conflict(fields)
+    }
+
+    /// The request is one that [`Self::permits_request`].
+    pub fn add_holder(
+        &mut self,
+        owner: &BranchId,
+        mode: LockMode,
+        fields: &[Field],
+        retry_start_time: Option<Instant>,
+    ) {
+        let mut held_fields = Vec::new();
+        if let Some(locks) = self.field_locks.as_mut().filter(|_| mode != LockMode::FieldRead) {
+            held_fields = locks.readers.remove_holder(owner).map(|reader| reader.fields).unwrap_or_default();
+        }
+        let holders = if mode == LockMode::FieldRead {
+            &mut self.field_locks.get_or_insert_default().readers
+        } else {
+            self.mode = mode;
+            &mut self.holders
+        };
+        if !holders.contains(owner) {
+            let hold = Hold { grant_time: Instant::now(), retry_start_time };
+            holders.add_holder(Holder {
+                owner: owner.clone(),
+                grant_number: self.grant_count,
+                hold,
+                fields: held_fields,
+            });
+            self.grant_count += 1;
+        }
+        let held_fields = &mut holders.find_holder(owner).expect("the holder was added").fields;
+        if mode.has_fields() {
+            held_fields.extend(fields);
+            self.field_locks.get_or_insert_default().counts.add_fields(fields);
+        } else {
+            // A lock on the whole row replaces the owner's fields.
+            let held_fields = take(held_fields);
+            if let Some(locks) = &mut self.field_locks {
+                locks.counts.remove_fields(&held_fields);
+                locks.row = None;
+            }
+        }
+    }
+
+    pub fn rename_holder(&mut self, owner: &BranchId, new_owner: &BranchId) {
+        self.holders.rename_holder(owner, new_owner);
+        self.field_locks.iter_mut().for_each(|locks| locks.readers.rename_holder(owner, new_owner));
+    }
+
+    /// Returns the mode that `owner` had, if it was a holder.
+    pub fn remove_holder(&mut self, owner: &BranchId) -> Option<LockMode> {
+        let (mode, holder) = match self.holders.remove_holder(owner) {
+            Some(holder) => (self.mode, holder),
+            None => (LockMode::FieldRead, self.field_locks.as_mut()?.readers.remove_holder(owner)?),
+        };
+        if let Some(locks) = &mut self.field_locks {
+            locks.counts.remove_fields(&holder.fields);
+            locks.row.take_if(|_| self.holders.is_empty());
+        }
+        Some(mode)
+    }
+
+    /// `None` unless the key has an escrow holder.
+    pub fn get_escrow_row(&mut self) -> Option<SharedRow> {
+        let has_escrow_holder = self.has_escrow_holder();
+        Some(self.field_locks.as_mut().filter(|_| has_escrow_holder)?.row.get_or_insert_default().clone())
     }
 
     /// Returns `None` unless the key is held for writing since `start_time` or earlier. The grant arrives once the
-    /// holders of that age are gone, of which it also returns the oldest.
+    /// holders of that age are gone, of which it also returns the oldest. Unless `fields` is empty, it also returns `None`
+    /// if no holder can change them.
     pub fn add_observer(
         &mut self,
         owner: &BranchId,
+        fields: &[Field],
         start_time: Instant,
     ) -> Option<(ObserverId, Grant, BranchId)> {
+        if !self.mode.is_write()
+            || (!fields.is_empty() && self.permits_request(owner, LockMode::FieldRead, fields))
+        {
+            return None;
+        }
         let is_awaited = |holder: &&Holder| holder.hold.grant_time <= start_time;
-        let holder = self.oldest_holder.as_ref().filter(|_| self.mode.is_write()).filter(is_awaited)?;
-        let sharing = self.sharing.get_or_insert_default();
-        let last_holder = sharing.later_holders.values().rfind(is_awaited).unwrap_or(holder);
+        let holder = self.holders.get_oldest().filter(is_awaited)?;
+        let last_holder = self.holders.list_holders().rfind(is_awaited)?;
         let (id, (sender, grant)) = ((last_holder.grant_number + 1, owner.clone()), oneshot::channel());
-        sharing.observers.insert(id.clone(), sender);
+        self.observers.insert(id.clone(), sender);
         Some((id, grant, holder.owner.clone()))
     }
 
     /// A key can stay locked for hours, so it keeps no allocation of a finished observer.
     pub fn remove_observer(&mut self, id: &ObserverId) {
-        let Some(sharing) = &mut self.sharing else { return };
-        sharing.observers.remove(id);
-        self.sharing.take_if(|sharing| sharing.observers.is_empty() && sharing.later_holders.is_empty());
+        self.observers.remove(id);
+        if self.observers.is_empty() {
+            self.observers = BTreeMap::new();
+            self.holders.shrink_to_fit();
+        }
     }
 
     pub fn wake_observers(&mut self, release_sequence: ReleaseSequence) {
-        let Some(sharing) = &mut self.sharing else { return };
-        let oldest_number = self.oldest_holder.as_ref().map_or(u64::MAX, |holder| holder.grant_number);
-        while let Some(entry) = sharing.observers.first_entry().filter(|entry| entry.key().0 <= oldest_number)
-        {
+        let oldest_number = self.holders.get_oldest().map_or(u64::MAX, |holder| holder.grant_number);
+        while let Some(entry) = self.observers.first_entry().filter(|entry| entry.key().0 <= oldest_number) {
             let _ = entry.remove().send(release_sequence);
         }
     }

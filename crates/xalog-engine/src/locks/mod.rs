@@ -1,4 +1,4 @@
-//! The lock table: shared, escrow and exclusive key locks, and shared range locks.
+//! The lock table: locks on keys and on their fields, and shared range locks.
 //!
 //! Waiters queue first in, first out for each key. A range request never queues as a range: it
 //! waits for a shared lock on one conflicting key and then tries again, so it delays no other key.
@@ -10,9 +10,11 @@
 
 pub mod contention;
 pub mod escrow;
+pub mod fields;
 
 mod bucket;
 mod conflict_budget;
+mod holders;
 mod key_lock;
 mod partitions;
 mod range_table;
@@ -32,13 +34,14 @@ use xalog_platform::prefetch::prefetch_for_write;
 pub use self::wait_queue::WaitLimit;
 use self::{
     bucket::{Bucket, KeyHash, ReleaseSequences},
-    key_lock::{Hold, KeyLock, ObserverId},
+    holders::Hold,
+    key_lock::{KeyLock, ObserverId},
     range_table::{KeyView, RangeTable},
     wait_queue::Waiter,
 };
 use crate::{
     format::{branch_id::BranchId, keys::KeyRange},
-    locks::escrow::SharedCounter,
+    locks::{escrow::SharedRow, fields::Field},
 };
 
 /// About the number of locks that a saturated node holds.
@@ -46,25 +49,42 @@ const BUCKET_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LockMode {
+    /// Reads some fields.
+    FieldRead,
+    /// Reads the whole row.
     #[default]
     Shared,
-    /// Shared among increments; see [`crate::locks::escrow`].
+    /// Adds to some fields or to a counter, and may read other fields; see [`crate::locks::escrow`].
     Escrow,
     Exclusive,
 }
 
 impl LockMode {
+    /// Empty `fields` stand for the whole row.
+    pub fn for_read(fields: &[Field]) -> Self {
+        if fields.is_empty() { Self::Shared } else { Self::FieldRead }
+    }
+
+    /// Two locks that both have fields also conflict if their fields do.
     pub fn is_compatible_with(self, other: Self) -> bool {
-        self == other && self != Self::Exclusive
+        self.combine_with(other) != Self::Exclusive
     }
 
     /// The weakest mode that permits what both modes permit.
     pub fn combine_with(self, other: Self) -> Self {
-        if self == other { self } else { Self::Exclusive }
+        match (self, other) {
+            (Self::FieldRead, mode) | (mode, Self::FieldRead) => mode,
+            _ if self == other => self,
+            _ => Self::Exclusive,
+        }
     }
 
     pub fn is_write(self) -> bool {
-        self != Self::Shared
+        matches!(self, Self::Escrow | Self::Exclusive)
+    }
+
+    pub fn has_fields(self) -> bool {
+        matches!(self, Self::FieldRead | Self::Escrow)
     }
 }
 
@@ -110,6 +130,8 @@ pub struct LockTable {
     ranges: RangeTable,
     /// The newest decision that released a range lock.
     range_release_sequence: CachePadded<AtomicU64>,
+    /// Requests for a whole row that found it held by escrow holders. Each stops the later ones until it is done.
+    whole_row_conflict_count: CachePadded<AtomicU64>,
 }
 
 impl Default for LockTable {
@@ -118,31 +140,53 @@ impl Default for LockTable {
     }
 }
 
-fn is_compatible(ranges: &KeyView<'_>, lock: &KeyLock, owner: &BranchId, mode: LockMode) -> bool {
-    let mode = if lock.has_holder(owner) { mode.combine_with(lock.mode) } else { mode };
-    (mode.is_compatible_with(lock.mode) || !lock.has_other_holder(owner))
+fn is_compatible(
+    ranges: &KeyView<'_>,
+    lock: &KeyLock,
+    owner: &BranchId,
+    mode: LockMode,
+    fields: &[Field],
+) -> bool {
+    lock.permits_request(owner, mode, fields)
         && !(mode.is_write() && ranges.find_owner(&lock.key, |other| other != owner).is_some())
 }
 
-/// Whether `owner` has a lock on the key, directly or through a range. The key's waiters may then
-/// be waiting for `owner`, so it must not queue behind them.
-fn is_holder(ranges: &KeyView<'_>, lock: &KeyLock, owner: &BranchId) -> bool {
-    lock.has_holder(owner) || ranges.find_owner(&lock.key, |other| other == owner).is_some()
+/// The lock that `owner` has on the key, directly or through a range, if the key's waiters may be waiting for it. Its
+/// request for `mode` then must not queue behind them.
+fn find_awaited_mode(
+    ranges: &KeyView<'_>,
+    lock: &KeyLock,
+    owner: &BranchId,
+    mode: LockMode,
+) -> Option<LockMode> {
+    // A read of fields passes waiting readers of the whole row. If its add did so too, bookings would starve them.
+    let is_awaited = |held_mode: &LockMode| {
+        *held_mode != LockMode::FieldRead
+            || mode == LockMode::Exclusive
+            || lock.waiters.has_exclusive_waiter()
+    };
+    let find_range = || ranges.find_owner(&lock.key, |other| other == owner).map(|_| LockMode::Shared);
+    lock.get_held_mode(owner).filter(is_awaited).or_else(find_range)
 }
 
-/// A holder of `key` other than `owner`, directly or through a range. Branches precede reads, which have no XID.
+/// A holder of `key` other than `owner`, directly or through a range, for a request that is not granted. Branches precede
+/// reads, which have no XID, and holders that conflict with the request precede those that only block a waiter.
 fn find_other_holder(
     ranges: &KeyView<'_>,
     key: &Key,
     lock: Option<&KeyLock>,
     owner: &BranchId,
+    mode: LockMode,
+    fields: &[Field],
 ) -> Option<BranchId> {
-    let find_holder = |may_be_read: bool| {
+    let find_holder = |may_be_read: bool, has_conflict: bool| {
         let is_match = |other: &BranchId| other != owner && (may_be_read || other.is_branch());
-        let holder = lock.and_then(|lock| lock.list_holders().find(|holder| is_match(holder)).cloned());
-        holder.or_else(|| ranges.find_owner(key, is_match))
+        let holder = lock.and_then(|lock| lock.find_holder(mode, fields, has_conflict, is_match));
+        holder.or_else(|| ranges.find_owner(key, is_match).filter(|_| mode.is_write() || !has_conflict))
     };
-    find_holder(false).or_else(|| find_holder(true))
+    [(false, true), (false, false), (true, true), (true, false)]
+        .into_iter()
+        .find_map(|(may_be_read, has_conflict)| find_holder(may_be_read, has_conflict))
 }
 
 impl LockTable {
@@ -151,6 +195,7 @@ impl LockTable {
             buckets: (0..bucket_count).map(|_| CacheLine::default()).collect(),
             ranges: RangeTable::default(),
             range_release_sequence: CachePadded::default(),
+            whole_row_conflict_count: CachePadded::default(),
         }
     }
 
@@ -179,27 +224,50 @@ impl LockTable {
         release_sequences.get_release_sequence(mode).max(range_sequence)
     }
 
-    /// Whatever the result, the owner must later call [`Self::release_key`].
+    /// [`Self::acquire_fields`] for a `mode` that locks the whole row.
     pub fn acquire_key(&self, key: &Key, owner: &BranchId, mode: LockMode, limit: WaitLimit) -> Acquisition {
+        self.acquire_fields(key, owner, mode, &[], limit)
+    }
+
+    /// `mode` and `fields` are added to those that `owner` has. No field of one owner conflicts with another.
+    /// Whatever the result, the owner must later call [`Self::release_key`].
+    pub fn acquire_fields(
+        &self,
+        key: &Key,
+        owner: &BranchId,
+        mode: LockMode,
+        fields: &[Field],
+        limit: WaitLimit,
+    ) -> Acquisition {
         let hash = KeyHash::from_key(key);
         let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
         let lock = locks.find_or_insert_lock(hash, key);
         let had_writer = lock.has_writer();
+        let mode = lock.get_held_mode(owner).map_or(mode, |held_mode| held_mode.combine_with(mode));
         self.ranges.visit_key(key, had_writer || mode.is_write(), |ranges| {
-            let is_first_in_line = lock.waiters.is_empty()
-                || is_holder(ranges, lock, owner)
-                || (mode == LockMode::Escrow && lock.has_stalled_escrow());
-            let acquisition = if is_first_in_line && is_compatible(ranges, lock, owner, mode) {
-                lock.add_holder(owner, mode, limit.retry_start_time);
+            let is_first_in_line = !lock.waiters.may_conflict_with(mode, fields)
+                || find_awaited_mode(ranges, lock, owner, mode).is_some()
+                || (mode.has_fields() && lock.has_stalled_queue());
+            let acquisition = if is_first_in_line && is_compatible(ranges, lock, owner, mode, fields) {
+                lock.add_holder(owner, mode, fields, limit.retry_start_time);
                 Acquisition::Granted(self.get_release_sequence(release_sequences, mode))
             } else {
+                if !mode.has_fields() && lock.has_escrow_holder() {
+                    self.whole_row_conflict_count.fetch_add(1, Ordering::Relaxed);
+                }
                 // The first waiter becomes a holder only some time after a range lock is released.
-                let holder = find_other_holder(ranges, key, Some(lock), owner)
+                let holder = find_other_holder(ranges, key, Some(lock), owner, mode, fields)
                     .or_else(|| Some(lock.waiters.front()?.owner.clone()))
                     .expect("a request conflicts only with holders and waiters");
-                let is_upgrade = is_holder(ranges, lock, owner);
-                let ((grant, receiver), retry_start_time) = (oneshot::channel(), limit.retry_start_time);
-                let waiter = Waiter { owner: owner.clone(), mode, is_upgrade, retry_start_time, grant };
+                let (grant, receiver) = oneshot::channel();
+                let waiter = Waiter {
+                    owner: owner.clone(),
+                    mode,
+                    fields: fields.to_vec(),
+                    held_mode: find_awaited_mode(ranges, lock, owner, mode),
+                    retry_start_time: limit.retry_start_time,
+                    grant,
+                };
                 if !lock.waiters.try_add_waiter(waiter, limit.max_exclusive_count) {
                     return Acquisition::Refused(holder);
                 }
@@ -212,10 +280,24 @@ impl LockTable {
         })
     }
 
-    fn grant_waiter(&self, release_sequences: &ReleaseSequences, lock: &mut KeyLock, waiter: Waiter) {
-        lock.add_holder(&waiter.owner, waiter.mode, waiter.retry_start_time);
+    /// Grants the waiter at `index`, if the holders and range locks permit that.
+    fn try_grant_waiter(
+        &self,
+        ranges: &KeyView<'_>,
+        release_sequences: &ReleaseSequences,
+        lock: &mut KeyLock,
+        index: usize,
+    ) -> bool {
+        let may_grant =
+            |waiter: &Waiter| is_compatible(ranges, lock, &waiter.owner, waiter.mode, &waiter.fields);
+        if !lock.waiters.get(index).is_some_and(may_grant) {
+            return false;
+        }
+        let waiter = lock.waiters.remove_waiter(index);
+        lock.add_holder(&waiter.owner, waiter.mode, &waiter.fields, waiter.retry_start_time);
         // A waiter that timed out is about to release the key.
         let _ = waiter.grant.send(self.get_release_sequence(release_sequences, waiter.mode));
+        true
     }
 
     /// Grants what the holders and range locks of a key that had a writer now permit.
@@ -225,33 +307,32 @@ impl LockTable {
         release_sequences: &ReleaseSequences,
         lock: &mut KeyLock,
     ) {
-        while lock
-            .waiters
-            .front()
-            .is_some_and(|waiter| is_compatible(ranges, lock, &waiter.owner, waiter.mode))
-        {
-            let waiter = lock.waiters.remove_waiter(0);
-            self.grant_waiter(release_sequences, lock, waiter);
+        // One upgrade may wait for the lock of another, so their order does not count.
+        for index in (0..lock.waiters.list_upgrades().count()).rev() {
+            self.try_grant_waiter(ranges, release_sequences, lock, index);
         }
+        while self.try_grant_waiter(ranges, release_sequences, lock, 0) {}
         if !lock.has_writer() {
             ranges.remove_writer_key(&lock.key, release_sequences.get_release_sequence(LockMode::Shared));
         }
     }
 
-    /// Grants the queued escrow locks of `key` if its oldest holder has stalled since they were queued.
-    pub fn grant_stalled_escrow(&self, key: &Key) {
+    /// Grants the queued locks on fields of `key` if a holder has stalled its queue since they were queued.
+    pub fn pass_stalled_queue(&self, key: &Key) {
         let hash = KeyHash::from_key(key);
         let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
-        let Some(lock) = locks.find_lock(hash, key).filter(|lock| lock.has_stalled_escrow()) else { return };
+        let Some(lock) = locks.find_lock(hash, key).filter(|lock| lock.has_stalled_queue()) else { return };
         self.ranges.visit_key(key, true, |ranges| {
             for index in (0..lock.waiters.len()).rev() {
-                let Waiter { owner, mode, .. } = &lock.waiters[index];
-                if *mode == LockMode::Escrow && is_compatible(ranges, lock, owner, *mode) {
-                    let waiter = lock.waiters.remove_waiter(index);
-                    self.grant_waiter(release_sequences, lock, waiter);
+                if lock.waiters[index].mode.has_fields() {
+                    self.try_grant_waiter(ranges, release_sequences, lock, index);
                 }
             }
         });
+    }
+
+    pub fn get_whole_row_conflict_count(&self) -> u64 {
+        self.whole_row_conflict_count.load(Ordering::Relaxed)
     }
 
     pub fn get_oldest_hold(&self, key: &Key) -> Option<Hold> {
@@ -264,25 +345,24 @@ impl LockTable {
         self.lock_bucket(hash).locks.find_lock(hash, key).is_some_and(|lock| lock.is_held_for_writing())
     }
 
-    /// The caller has an escrow lock on `key`.
-    pub fn get_counter(&self, key: &Key) -> SharedCounter {
+    /// `None` unless `key` has an escrow holder.
+    pub fn get_escrow_row(&self, key: &Key) -> Option<SharedRow> {
         let hash = KeyHash::from_key(key);
-        let mut bucket = self.lock_bucket(hash);
-        let lock = bucket.locks.find_lock(hash, key).filter(|lock| lock.mode == LockMode::Escrow);
-        lock.expect("the key has an escrow lock").counter.get_or_insert_default().clone()
+        self.lock_bucket(hash).locks.find_lock(hash, key)?.get_escrow_row()
     }
 
     /// Waits for the branches that have held `key` for writing since `start_time` or earlier. Takes no lock, so there
-    /// is nothing to release. The guard must outlive the wait.
+    /// is nothing to release. The guard must outlive the wait. Empty `fields` stand for the whole row.
     pub fn observe_writers<'a>(
         &'a self,
         key: &'a Key,
         owner: &BranchId,
+        fields: &[Field],
         start_time: Instant,
     ) -> (Acquisition, Option<ObserverGuard<'a>>) {
         let hash = KeyHash::from_key(key);
         let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
-        match locks.find_lock(hash, key).and_then(|lock| lock.add_observer(owner, start_time)) {
+        match locks.find_lock(hash, key).and_then(|lock| lock.add_observer(owner, fields, start_time)) {
             Some((id, grant, holder)) => {
                 (Acquisition::Queued(grant, holder), Some(ObserverGuard { locks: self, key, id }))
             }
@@ -296,14 +376,17 @@ impl LockTable {
         let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
         let Some(lock) = locks.find_lock(hash, key) else { return };
         let had_writer = lock.has_writer();
-        let was_holder = lock.remove_holder(owner);
-        if was_holder {
-            release_sequences.raise_release_sequence(lock.mode, release_sequence);
+        let held_mode = lock.remove_holder(owner);
+        if let Some(held_mode) = held_mode {
+            release_sequences.raise_release_sequence(held_mode, release_sequence);
             lock.wake_observers(release_sequences.get_release_sequence(LockMode::Shared));
         }
         if had_writer {
-            // A holder can be waiting only at the front, so a long queue is not searched for it.
-            let searched_count = if was_holder { 1 } else { lock.waiters.len() };
+            // Most holders can be waiting only at the front, so a long queue is not searched for them.
+            let searched_count = match held_mode {
+                None | Some(LockMode::FieldRead) => lock.waiters.len(),
+                Some(_) => lock.waiters.list_upgrades().count(),
+            };
             if let Some(index) =
                 lock.waiters.iter().take(searched_count).position(|waiter| waiter.owner == *owner)
             {
@@ -317,7 +400,7 @@ impl LockTable {
     }
 
     /// Takes a shared lock on a range that is not empty, or returns a key that prevents it.
-    /// `has_key_lock` tells whether `owner` has been granted a key lock. It has no escrow lock in `range`.
+    /// `has_key_lock` tells whether `owner` has been granted a key lock. It has no lock on fields in `range`.
     pub fn try_acquire_range(
         &self,
         range: &KeyRange,
@@ -402,10 +485,23 @@ impl LockTable {
         let hash = KeyHash::from_key(key);
         let mut bucket = self.lock_bucket(hash);
         let lock = bucket.locks.find_lock(hash, key).map(|lock| &*lock);
-        if mode == LockMode::Shared && !lock.is_some_and(KeyLock::has_writer) {
+        if !mode.is_write() && !lock.is_some_and(KeyLock::has_writer) {
             return None;
         }
-        self.ranges.visit_key(key, true, |ranges| find_other_holder(ranges, key, lock, owner))
+        self.ranges.visit_key(key, true, |ranges| {
+            let waiter = lock.filter(|_| mode.has_fields()).and_then(|lock| lock.waiters.find_waiter(owner));
+            find_other_holder(ranges, key, lock, owner, mode, waiter.map_or(&[], |waiter| &waiter.fields))
+        })
+    }
+
+    /// Returns a holder other than `owner` that adds at `offset` of `key`.
+    pub fn find_adding_holder(&self, key: &Key, owner: &BranchId, offset: u32) -> Option<BranchId> {
+        let (hash, field) = (KeyHash::from_key(key), Field::for_read(offset, 1));
+        let mut bucket = self.lock_bucket(hash);
+        bucket
+            .locks
+            .find_lock(hash, key)?
+            .find_holder(LockMode::FieldRead, &[field], true, |other| other != owner)
     }
 
     /// Returns each waiting request's key and owner, in queue order for each key.

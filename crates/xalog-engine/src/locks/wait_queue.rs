@@ -4,8 +4,14 @@ use std::{collections::VecDeque, ops::Deref};
 
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{LockMode, ReleaseSequence};
-use crate::{format::branch_id::BranchId, tuning::MAX_WAITER_SEARCH_LENGTH};
+use super::{
+    LockMode, ReleaseSequence,
+    fields::{Field, have_conflict},
+};
+use crate::{
+    format::branch_id::BranchId,
+    tuning::{MAX_PASSED_WAITER_COUNT, MAX_WAITER_SEARCH_LENGTH},
+};
 
 /// The conditions under which a request waits; see [`crate::locks::contention`].
 #[derive(Clone, Copy)]
@@ -24,10 +30,24 @@ impl WaitLimit {
 pub struct Waiter {
     pub owner: BranchId,
     pub mode: LockMode,
-    /// The owner already has a weaker lock on the key, so it waits at the front.
-    pub is_upgrade: bool,
+    pub fields: Vec<Field>,
+    /// A weaker lock of the owner on the key, for which other waiters may wait. Such an *upgrade* waits at the front.
+    pub held_mode: Option<LockMode>,
     pub retry_start_time: Option<Instant>,
     pub grant: oneshot::Sender<ReleaseSequence>,
+}
+
+impl Waiter {
+    pub fn is_upgrade(&self) -> bool {
+        self.held_mode.is_some()
+    }
+
+    fn is_deadlocked_with(&self, other: &Self) -> bool {
+        let waits_for = |waiter: &Self, holder: &Self| {
+            holder.held_mode.is_some_and(|held_mode| !held_mode.is_compatible_with(waiter.mode))
+        };
+        waits_for(self, other) && waits_for(other, self)
+    }
 }
 
 /// Reads go through `Deref`.
@@ -48,7 +68,29 @@ impl Deref for WaitQueue {
 impl WaitQueue {
     fn add_waiter(&mut self, waiter: Waiter) {
         self.exclusive_count += usize::from(waiter.mode == LockMode::Exclusive);
-        if waiter.is_upgrade { self.waiters.push_front(waiter) } else { self.waiters.push_back(waiter) }
+        if waiter.is_upgrade() { self.waiters.push_front(waiter) } else { self.waiters.push_back(waiter) }
+    }
+
+    pub fn list_upgrades(&self) -> impl Iterator<Item = &Waiter> {
+        self.waiters.iter().take_while(|waiter| waiter.is_upgrade())
+    }
+
+    pub fn has_exclusive_waiter(&self) -> bool {
+        self.exclusive_count > 0
+    }
+
+    /// False if a grant of `mode` and `fields` would delay no waiter.
+    pub fn may_conflict_with(&self, mode: LockMode, fields: &[Field]) -> bool {
+        self.waiters.iter().enumerate().any(|(index, waiter)| {
+            !mode.has_fields()
+                || index >= MAX_PASSED_WAITER_COUNT
+                || !mode.is_compatible_with(waiter.mode)
+                || have_conflict(fields, &waiter.fields)
+        })
+    }
+
+    pub fn find_waiter(&self, owner: &BranchId) -> Option<&Waiter> {
+        self.waiters.iter().find(|waiter| waiter.owner == *owner)
     }
 
     pub fn remove_waiter(&mut self, index: usize) -> Waiter {
@@ -59,20 +101,20 @@ impl WaitQueue {
 
     /// Returns whether `waiter` was queued. A waiter that it replaces sees its grant closed.
     pub fn try_add_waiter(&mut self, waiter: Waiter, max_exclusive_count: usize) -> bool {
-        // Two upgrades of one key wait for each other.
-        let is_deadlock = waiter.is_upgrade && self.waiters.front().is_some_and(|front| front.is_upgrade);
+        let is_exclusive = waiter.mode == LockMode::Exclusive;
+        let is_deadlock =
+            waiter.is_upgrade() && self.list_upgrades().any(|other| other.is_deadlocked_with(&waiter));
         if max_exclusive_count == 0 || is_deadlock {
             return false;
         }
-        let is_exclusive = waiter.mode == LockMode::Exclusive;
-        if waiter.is_upgrade || self.exclusive_count + usize::from(is_exclusive) <= max_exclusive_count {
+        if waiter.is_upgrade() || self.exclusive_count + usize::from(is_exclusive) <= max_exclusive_count {
             self.add_waiter(waiter);
             return true;
         }
         let Some(start_time) = waiter.retry_start_time.filter(|_| is_exclusive) else { return false };
         let is_replaceable = |other: &&mut Waiter| {
             other.mode == LockMode::Exclusive
-                && !other.is_upgrade
+                && !other.is_upgrade()
                 && other.retry_start_time > Some(start_time)
         };
         self.waiters

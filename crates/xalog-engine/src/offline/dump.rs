@@ -9,7 +9,7 @@ use crate::{
     format::{
         keys::{ROW_SPACE, to_user_key},
         records::{
-            Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, Reservation,
+            Access, Decision, Field, HeuristicDetails, LockedKey, LogRecord, Outcome, Reservation,
             VALUE_CHECKSUM_SIZE, get_payload_location, get_stored_value, is_value_intact, list_row_entries,
             list_writes, unpack_decisions,
         },
@@ -31,6 +31,8 @@ pub struct DumpedKey<'a> {
     /// Of a range lock. Empty means no upper bound.
     pub end_key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
+    /// One entry describes one field.
+    pub field: Option<Field>,
     pub increment: Option<Reservation>,
     pub is_damaged: bool,
     /// Of a row that the cleaner copied: the sequence number of its commit.
@@ -90,6 +92,7 @@ impl<'a> DumpedRecord<'a> {
         let value = stored.map(|stored| &stored[VALUE_CHECKSUM_SIZE as usize..]);
         if key[0] == ROW_SPACE {
             self.keys.push(DumpedKey {
+                field: None,
                 action: if value.is_some() { "put" } else { "delete" },
                 key: to_user_key(key),
                 end_key: None,
@@ -113,14 +116,19 @@ impl<'a> DumpedRecord<'a> {
         }
         for LockedKey { key, access } in keys.iter().filter(|locked| locked.access.get_stored_row().is_none())
         {
-            let increment =
-                if let Access::Increment(increment) = access { Some(increment.reservation) } else { None };
-            self.keys.push(DumpedKey {
-                action: access.get_name(),
-                key: to_user_key(key),
-                increment,
-                ..Default::default()
-            });
+            let describe_key = |action| DumpedKey { action, key: to_user_key(key), ..Default::default() };
+            let Access::Fields(fields) = access else {
+                let increment = access.list_adds().next().map(|add| add.reservation);
+                self.keys.push(DumpedKey { increment, ..describe_key(access.get_name()) });
+                continue;
+            };
+            for field in fields.locks.iter().filter(|field| !field.is_add) {
+                self.keys.push(DumpedKey { field: Some(*field), ..describe_key("field read") });
+            }
+            for add in &fields.adds {
+                let (field, increment) = (Some(Field::for_add(add.offset)), Some(add.reservation));
+                self.keys.push(DumpedKey { field, increment, ..describe_key("field add") });
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ use xalog_proto::ErrorCode;
 
 use crate::{
     format::branch_id::BranchId,
-    locks::{Acquisition, Grant, LockMode, ReleaseSequence, WaitLimit},
+    locks::{Acquisition, Grant, LockMode, ReleaseSequence, WaitLimit, fields::Field},
     node::Node,
     operations::{OperationExecutor, blockers::LockRequest, restartable_read::StalledWait},
     request_error::RequestError,
@@ -49,14 +49,15 @@ impl<'a> OperationExecutor<'a> {
     }
 
     /// Waits for the branches that held `key` for writing at `start_time`, and returns whether one of them remains.
-    /// Unless `is_last_committed`, that is an error.
+    /// Unless `is_last_committed`, that is an error. Empty `fields` stand for the whole row.
     pub async fn wait_for_key_writers(
         &mut self,
         key: &Key,
+        fields: &[Field],
         start_time: Instant,
         is_last_committed: bool,
     ) -> Result<bool, RequestError> {
-        let Some(blocker) = self.try_wait_for_writers(key, start_time).await? else {
+        let Some(blocker) = self.try_wait_for_writers(key, fields, start_time).await? else {
             return Ok(false);
         };
         if !is_last_committed {
@@ -71,9 +72,10 @@ impl<'a> OperationExecutor<'a> {
     pub async fn try_wait_for_writers(
         &mut self,
         key: &Key,
+        fields: &[Field],
         start_time: Instant,
     ) -> Result<Option<Blocker>, RequestError> {
-        let (acquisition, _guard) = self.node.locks.observe_writers(key, self.owner, start_time);
+        let (acquisition, _guard) = self.node.locks.observe_writers(key, self.owner, fields, start_time);
         self.try_wait_for_lock(key, LockMode::Shared, acquisition).await
     }
 
@@ -126,13 +128,13 @@ impl<'a> OperationExecutor<'a> {
         self.node.counters.add_lock_wait();
         let Node { locks, contention, .. } = &**self.node;
         let wait = async {
-            if mode != LockMode::Escrow {
+            if !mode.has_fields() {
                 return (&mut grant).await;
             }
             loop {
                 match timeout(STALLED_HOLD_TIME, &mut grant).await {
                     Ok(result) => return result,
-                    Err(_) => locks.grant_stalled_escrow(key),
+                    Err(_) => locks.pass_stalled_queue(key),
                 }
             }
         };
@@ -193,7 +195,7 @@ impl<'a> OperationExecutor<'a> {
             biased;
             result = timeout_at(deadline, future) => return result.ok(),
             _ = release => {}
-            () = wait_for_stall, if may_restart => self.stalled_wait = Some(StalledWait { key: key.clone(), takes_lock }),
+            () = wait_for_stall, if may_restart => self.stalled_wait = Some(StalledWait { key: key.clone(), takes_lock, fields: self.read_fields.clone() }),
         }
         None
     }

@@ -1,7 +1,8 @@
 //! Runs the operations of one request under strict two-phase locking.
 
 pub mod blockers;
-mod increment;
+mod escrow;
+mod fields;
 mod lock_wait;
 mod log_order_scan;
 mod pending_operations;
@@ -18,32 +19,49 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use xalog_index::{Entry, Generation, Key, MAX_PREFETCHED_KEY_COUNT};
-use xalog_proto::{Add, Check, ErrorCode, Get, Operation, OperationResult, operation::Kind};
+use xalog_proto::{
+    Add, Check, ErrorCode, FieldOperation, Get, Operation, OperationResult, field_operation, operation::Kind,
+};
 
 use crate::{
+    admission::estimate_field_memory,
     format::{
         branch_id::BranchId,
         keys::{describe_key, to_row_key},
         records::ReplacedValue,
     },
-    locks::{LockMode, contention::WaitParameters},
+    locks::{
+        LockMode,
+        contention::WaitParameters,
+        fields::{Field, have_conflict},
+    },
     node::Node,
     operations::{pending_operations::PendingOperations, scan_memory::ScanMemory},
     reads::{ReadPriority, RowRead},
     request_error::RequestError,
     state::{values::get_value_length, workspace::Workspace},
-    tuning::{BRANCH_OVERHEAD, KEY_COPY_COUNT, LOCK_OVERHEAD, MIN_LARGE_READ_BYTES, YIELD_INTERVAL},
+    tuning::{
+        BRANCH_OVERHEAD, KEY_COPY_COUNT, LOCK_OVERHEAD, MAX_FIELD_COUNT, MIN_LARGE_READ_BYTES, YIELD_INTERVAL,
+    },
 };
 
 /// The memory that a request takes until it is answered, without the values that it reads.
 pub fn estimate_request_memory(operations: &[Operation]) -> usize {
     let get_size = |operation: &Operation| match &operation.kind {
-        Some(Kind::Get(get)) => get.key.len(),
+        Some(Kind::Get(get)) => get.key.len() + size_of_val(&get.ranges[..]),
         Some(Kind::Put(put)) => put.key.len() + put.value.len(),
         Some(Kind::Delete(delete)) => delete.key.len(),
         Some(Kind::Add(add)) => add.key.len(),
         Some(Kind::Increment(increment)) => increment.key.len(),
-        Some(Kind::Update(update)) => update.key.len(),
+        Some(Kind::Update(update)) => {
+            let get_length = |field: &FieldOperation| match &field.kind {
+                Some(field_operation::Kind::Check(check)) => check.expected_value.len(),
+                _ => 0,
+            };
+            update.key.len()
+                + size_of_val(&update.fields[..])
+                + update.fields.iter().map(get_length).sum::<usize>()
+        }
         Some(Kind::Check(check)) => check.key.len() + check.expected_value.as_ref().map_or(0, Vec::len),
         Some(Kind::Scan(scan)) => {
             let cursor_length = scan.log_order.as_ref().map_or(0, |request| request.cursor.len());
@@ -72,6 +90,8 @@ pub struct OperationExecutor<'a> {
     /// See [`restartable_read`].
     is_restartable: bool,
     stalled_wait: Option<restartable_read::StalledWait>,
+    /// The ranges of the running `Get`, if the request is restartable.
+    read_fields: Vec<Field>,
 }
 
 impl<'a> OperationExecutor<'a> {
@@ -96,6 +116,7 @@ impl<'a> OperationExecutor<'a> {
             scan_memory: ScanMemory::default(),
             is_restartable: false,
             stalled_wait: None,
+            read_fields: Vec::new(),
         }
     }
 
@@ -145,12 +166,8 @@ impl<'a> OperationExecutor<'a> {
             .kind
             .ok_or_else(|| RequestError::from_invalid_argument("operation has no kind"))?
         {
-            Kind::Update(_) => {
-                return Err(RequestError::from_invalid_argument("this node does not support Update"));
-            }
-            Kind::Get(get) if !get.ranges.is_empty() => {
-                return Err(RequestError::from_invalid_argument("this node does not support Get.ranges"));
-            }
+            Kind::Update(update) => Box::pin(self.run_update(update)).await.map(|()| None)?,
+            Kind::Get(get) if !get.ranges.is_empty() => return Box::pin(self.run_ranged_get(get)).await,
             Kind::Get(get) => return self.run_get(get).await,
             Kind::Put(put) => {
                 RequestError::check_limit(
@@ -171,7 +188,30 @@ impl<'a> OperationExecutor<'a> {
         Ok(OperationResult { value, ..OperationResult::default() })
     }
 
+    async fn run_ranged_get(&mut self, get: Get) -> Result<OperationResult, RequestError> {
+        let (key, fields) = (self.check_key(&get.key)?, self.parse_ranges(&get.ranges)?);
+        if self.is_restartable {
+            self.read_fields = fields.clone();
+        }
+        let response_bytes = self.response_bytes;
+        let mut result = self.read_value(&get, &fields).await?;
+        // A snapshot's read has counted the whole value.
+        self.response_bytes = response_bytes;
+        self.read_fields.clear();
+        result.value = result.value.map(|value| self.select_fields(&key, &value, &fields)).transpose()?;
+        Ok(result)
+    }
+
     async fn run_get(&mut self, get: Get) -> Result<OperationResult, RequestError> {
+        let result = self.read_value(&get, &[]).await?;
+        if get.snapshot_id == 0 {
+            self.add_response_bytes(result.value.as_ref().map_or(0, Vec::len))?;
+        }
+        Ok(result)
+    }
+
+    /// Returns the whole value. Unless `fields` is empty, only they are as `get` requires.
+    async fn read_value(&mut self, get: &Get, fields: &[Field]) -> Result<OperationResult, RequestError> {
         self.check_outside_branch("snapshot_id", get.snapshot_id != 0)?;
         if get.snapshot_id != 0 {
             return Box::pin(self.get_in_snapshot(get.snapshot_id, self.check_key(&get.key)?)).await;
@@ -183,15 +223,19 @@ impl<'a> OperationExecutor<'a> {
             ));
         }
         self.check_outside_branch("last_committed", get.last_committed)?;
-        let result = if is_unlocked && !self.lock_workspace()?.keys.contains_key(&self.check_key(&get.key)?) {
-            Box::pin(self.read_without_lock(to_row_key(&get.key), get.last_committed)).await?
-        } else {
-            let mode = if get.for_update { LockMode::Exclusive } else { LockMode::Shared };
-            let key = self.lock_key(&get.key, mode).await?;
-            OperationResult { value: self.read_key(&key, true).await?, ..OperationResult::default() }
+        if is_unlocked && !self.lock_workspace()?.keys.contains_key(&self.check_key(&get.key)?) {
+            return Box::pin(self.read_without_lock(to_row_key(&get.key), fields, get.last_committed)).await;
+        }
+        let (mode, fields) = match get.for_update {
+            true => (LockMode::Exclusive, &[][..]),
+            false => (LockMode::for_read(fields), fields),
         };
-        self.add_response_bytes(result.value.as_ref().map_or(0, Vec::len))?;
-        Ok(result)
+        let (key, mode) = self.lock_fields(&get.key, mode, fields).await?;
+        let value = match mode.has_fields() {
+            true => Box::pin(self.read_fields(&key, mode, fields)).await?,
+            false => self.read_key(&key, true).await?,
+        };
+        Ok(OperationResult { value, ..OperationResult::default() })
     }
 
     /// A branch could commit writes that depend on an outdated value.
@@ -207,9 +251,11 @@ impl<'a> OperationExecutor<'a> {
     async fn read_without_lock(
         &mut self,
         key: Key,
+        fields: &[Field],
         is_last_committed: bool,
     ) -> Result<OperationResult, RequestError> {
-        let has_undecided_write = self.wait_for_key_writers(&key, Instant::now(), is_last_committed).await?;
+        let has_undecided_write =
+            self.wait_for_key_writers(&key, fields, Instant::now(), is_last_committed).await?;
         let generation = self.node.state.index.get_generation();
         let (_, value) = self.read_committed_row(&key, true).await?;
         self.cover_repeated_lookups(generation);
@@ -252,8 +298,7 @@ impl<'a> OperationExecutor<'a> {
             return Err(refuse(format!("{current} + {delta} is below minimum {minimum}")));
         }
         *counter = sum.to_be_bytes();
-        self.charge_memory(&mut *self.lock_workspace()?, length)?;
-        self.buffer_write(&key, Some(value))?;
+        self.charge_and_buffer_value(&key, value)?;
         Ok(sum.to_be_bytes().to_vec())
     }
 
@@ -382,23 +427,55 @@ impl<'a> OperationExecutor<'a> {
         Ok(to_row_key(user_key))
     }
 
-    pub async fn lock_key(&mut self, user_key: &[u8], mut mode: LockMode) -> Result<Key, RequestError> {
+    /// `mode` locks the whole row.
+    pub async fn lock_key(&mut self, user_key: &[u8], mode: LockMode) -> Result<Key, RequestError> {
+        Ok(self.lock_fields(user_key, mode, &[]).await?.0)
+    }
+
+    /// Returns the key and the branch's mode. That locks the whole row if the branch's own fields conflict, or are too many.
+    pub async fn lock_fields(
+        &mut self,
+        user_key: &[u8],
+        mut mode: LockMode,
+        fields: &[Field],
+    ) -> Result<(Key, LockMode), RequestError> {
         let key = self.check_key(user_key)?;
-        let mut had_escrow = false;
-        let acquisition = {
+        let (acquisition, held_mode) = {
             let mut workspace = self.lock_workspace()?;
-            match workspace.keys.get(&key) {
-                Some(state) if state.mode.combine_with(mode) == state.mode => return Ok(key),
-                Some(state) => (mode, had_escrow) = (LockMode::Exclusive, state.mode == LockMode::Escrow),
+            let held_mode = workspace.keys.get(&key).map(|state| state.mode);
+            mode = held_mode.map_or(mode, |held_mode| held_mode.combine_with(mode));
+            let mut new_fields = Vec::new();
+            if mode.has_fields() {
+                let held_fields = workspace.field_locks.get(&key).map_or(&[][..], Vec::as_slice);
+                new_fields.extend(fields.iter().filter(|field| !held_fields.contains(field)));
+                new_fields.sort_unstable();
+                new_fields.dedup();
+                if have_conflict(&new_fields, &new_fields)
+                    || have_conflict(&new_fields, held_fields)
+                    || held_fields.len() + new_fields.len() > MAX_FIELD_COUNT
+                {
+                    (mode, new_fields) = (mode.combine_with(LockMode::Shared), Vec::new());
+                }
+            }
+            match held_mode {
+                Some(held_mode) if held_mode == mode && new_fields.is_empty() => return Ok((key, mode)),
+                Some(_) => {}
                 None => self.charge_lock(&mut workspace, user_key.len())?,
             }
+            if mode.has_fields() {
+                self.charge_memory(&mut workspace, estimate_field_memory(&new_fields))?;
+                workspace.field_locks.entry(key.clone()).or_default().extend(&new_fields);
+            }
             workspace.keys.entry(key.clone()).or_default().mode = mode;
-            self.node.locks.acquire_key(&key, self.owner, mode, self.get_wait_limit())
+            (
+                self.node.locks.acquire_fields(&key, self.owner, mode, &new_fields, self.get_wait_limit()),
+                held_mode,
+            )
         };
         self.wait_for_lock(&key, mode, acquisition).await?;
-        if had_escrow {
-            self.convert_increments(&key)?;
+        if held_mode.is_some_and(LockMode::has_fields) && !mode.has_fields() {
+            self.convert_field_locks(&key)?;
         }
-        Ok(key)
+        Ok((key, mode))
     }
 }

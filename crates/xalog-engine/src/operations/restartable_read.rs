@@ -10,7 +10,7 @@ use xalog_proto::{Operation, OperationResult};
 use crate::{
     admission::MemoryCharge,
     format::keys::to_user_key,
-    locks::LockMode,
+    locks::{LockMode, fields::Field},
     operations::{OperationExecutor, estimate_request_memory},
     request_error::RequestError,
     state::workspace::Workspace,
@@ -21,6 +21,8 @@ pub struct StalledWait {
     pub key: Key,
     /// False for a `read_committed` or `last_committed` operation.
     pub takes_lock: bool,
+    /// Empty for the whole row.
+    pub fields: Vec<Field>,
 }
 
 impl OperationExecutor<'_> {
@@ -59,11 +61,13 @@ impl OperationExecutor<'_> {
         (self.response_bytes, self.request_memory) = (0, 0);
         match wait {
             // It keeps this lock, so that the next attempt does not wait for the key again.
-            StalledWait { key, takes_lock: true } => {
-                drop(self.lock_key(to_user_key(&key), LockMode::Shared).await?)
+            StalledWait { key, takes_lock: true, fields } => {
+                drop(self.lock_fields(to_user_key(&key), LockMode::for_read(&fields), &fields).await?)
             }
             // After a timeout, the next attempt is refused or flags the key.
-            StalledWait { key, .. } => drop(self.try_wait_for_writers(&key, Instant::now()).await?),
+            StalledWait { key, fields, .. } => {
+                drop(self.try_wait_for_writers(&key, &fields, Instant::now()).await?)
+            }
         }
         self.lock_workspace()?.memory.subtract_bytes(request_bytes, &self.node.flow_control);
         Ok(())

@@ -14,7 +14,7 @@ impl OperationExecutor<'_> {
     /// Locks the parts of `range` that the branch has not locked yet, and returns whether there was one.
     /// A branch's range locks are therefore disjoint, so the lock table visits each of its keys once.
     pub async fn lock_range(&mut self, range: &KeyRange) -> Result<bool, RequestError> {
-        self.upgrade_escrow_locks(range).await?;
+        self.upgrade_field_locks(range).await?;
         let mut has_new_lock = false;
         loop {
             let Some(missing_range) = self.lock_workspace()?.merged_ranges.find_missing_range(range) else {
@@ -76,7 +76,7 @@ impl OperationExecutor<'_> {
             };
             self.durable_at = self.durable_at.max(release_sequence);
             let Some(key) = key else { break };
-            if self.wait_for_key_writers(&key, start_time, is_last_committed).await? {
+            if self.wait_for_key_writers(&key, &[], start_time, is_last_committed).await? {
                 return Ok(Some(key));
             }
             remainder = KeyRange::from_bounds(
@@ -85,19 +85,19 @@ impl OperationExecutor<'_> {
                 direction,
             );
         }
-        self.upgrade_escrow_locks(range).await.map(|()| None)
+        self.upgrade_field_locks(range).await.map(|()| None)
     }
 
-    /// Turns the branch's increments in `range` into writes, which waits for the counters' other holders.
-    async fn upgrade_escrow_locks(&mut self, range: &KeyRange) -> Result<(), RequestError> {
+    /// Extends the branch's locks on fields in `range` to their whole rows, which turns its adds into writes.
+    async fn upgrade_field_locks(&mut self, range: &KeyRange) -> Result<(), RequestError> {
         let keys: Vec<Key> = self
             .lock_workspace()?
-            .escrow_holds
+            .field_locks
             .range::<Key, _>(&range.start..&range.end)
             .map(|(key, _)| key.clone())
             .collect();
         for key in keys {
-            Box::pin(self.lock_key(to_user_key(&key), LockMode::Exclusive)).await?;
+            Box::pin(self.lock_key(to_user_key(&key), LockMode::Shared)).await?;
         }
         Ok(())
     }

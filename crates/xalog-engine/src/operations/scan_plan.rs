@@ -5,7 +5,7 @@ use xalog_index::{Direction, Entry, Index, Key, ScanPage, ScanWitness, Value};
 
 use crate::{
     format::keys::{KeyRange, to_successor, to_user_key},
-    locks::{LockMode, escrow::COUNTER_LENGTH},
+    locks::LockMode,
     operations::{OperationExecutor, scan_memory::estimate_result_memory, scan_values::PlannedRow},
     request_error::RequestError,
     state::{
@@ -85,9 +85,9 @@ impl ScanQuery {
 }
 
 /// `None` if the branch has only read the key, and `Some(None)` if it has deleted it.
-fn get_written_length(state: &KeyState) -> Option<Option<usize>> {
+fn get_written_length(workspace: &Workspace, key: &Key, state: &KeyState) -> Option<Option<usize>> {
     if state.mode == LockMode::Escrow {
-        return Some(Some(COUNTER_LENGTH as usize));
+        return Some(Some(workspace.escrow_holds[key].value_length as usize));
     }
     state.write.as_ref().map(|value| value.as_ref().map(Vec::len))
 }
@@ -145,7 +145,10 @@ impl Planner<'_> {
             .into_iter()
             .merge_join_by(own_keys, |(committed, _), (own, _)| direction.compare_keys(committed, own));
         for (committed, own) in keys.map(EitherOrBoth::left_and_right) {
-            match (committed, own.and_then(|(key, state)| Some((key, get_written_length(state)?)))) {
+            match (
+                committed,
+                own.and_then(|(key, state)| Some((key, get_written_length(workspace, key, state)?))),
+            ) {
                 (_, Some((key, Some(length)))) => self.add_row((key.clone(), None), length),
                 (Some((key, entry @ Entry { value: Value::Location { length, .. }, .. })), None) => {
                     self.add_row((key, Some(entry)), length as usize);

@@ -13,7 +13,7 @@ use crate::{
     error::StoreError,
     format::{
         keys::{KeyRange, describe_key, to_user_key},
-        records::Reservation,
+        records::ReservedAdd,
     },
     locks::escrow::COUNTER_LENGTH,
     node::Node,
@@ -27,7 +27,7 @@ use crate::{
         refuse_expired,
         rows::{Blocker, Observations, Row, Snapshot},
     },
-    state::values::{ReadFailure, ValueReader, get_value_length, parse_counter},
+    state::values::{ReadFailure, ValueReader, get_value_length},
     trace::{WaitKind, record_lock_wait, start_wait},
     tuning::{MAX_PAGE_ROW_COUNT, MAX_SNAPSHOT_PAGE_BYTES, MAX_SWEEP_STEP_ENTRY_COUNT},
 };
@@ -36,7 +36,7 @@ use crate::{
 struct SnapshotPlan {
     scan: ScanPlan,
     /// Each with the index of its row, whose entry is `None` if the counter is absent from the cut.
-    increments: Vec<(usize, Vec<Reservation>)>,
+    adds: Vec<(usize, Vec<ReservedAdd>)>,
     observations: Observations,
     /// The plan ends before its key.
     blocker: Option<Blocker>,
@@ -73,9 +73,13 @@ impl SnapshotRead {
         }
         match self.snapshot.resolve_row(&key, entry, &mut plan.observations) {
             Err(blocker) => plan.blocker = Some(blocker),
-            Ok(Row { entry, increments }) if !increments.is_empty() => {
-                plan.increments.push((plan.scan.rows.len(), increments));
-                plan.scan.add_row(&self.query, (key, entry), COUNTER_LENGTH as usize);
+            Ok(Row { entry, adds }) if !adds.is_empty() => {
+                plan.adds.push((plan.scan.rows.len(), adds));
+                plan.scan.add_row(
+                    &self.query,
+                    (key, entry),
+                    entry.map_or(COUNTER_LENGTH as usize, get_value_length),
+                );
             }
             Ok(Row { entry: Some(entry), .. }) => {
                 plan.scan.add_row(&self.query, (key, Some(entry)), get_value_length(entry));
@@ -138,16 +142,14 @@ impl SnapshotRead {
     }
 }
 
-fn add_increments(
-    key: &Key,
-    row: Option<KeyValue>,
-    increments: &[Reservation],
-) -> Result<KeyValue, RequestError> {
-    let refuse = |message| RequestError::new(ErrorCode::DataCorrupted, message);
-    let value = parse_counter(key, row.map(|row| row.value.into())).map_err(refuse)?;
-    let sum = (increments.iter().try_fold(value, |sum, reservation| reservation.add_to(sum)))
-        .ok_or_else(|| refuse(format!("counter {} of {value} violates granted bounds", describe_key(key))))?;
-    Ok(KeyValue { key: to_user_key(key).to_vec().into(), value: sum.to_be_bytes().to_vec().into() })
+/// Only a counter can be absent.
+fn apply_adds(key: &Key, row: Option<KeyValue>, adds: &[ReservedAdd]) -> Result<KeyValue, RequestError> {
+    let mut value = row.map_or_else(|| vec![0; COUNTER_LENGTH as usize], |row| row.value.into());
+    if !adds.iter().all(|add| add.apply_to(&mut value)) {
+        let message = format!("the value of key {} violates granted bounds", describe_key(key));
+        return Err(RequestError::new(ErrorCode::DataCorrupted, message));
+    }
+    Ok(KeyValue { key: to_user_key(key).to_vec().into(), value: value.into() })
 }
 
 impl OperationExecutor<'_> {
@@ -174,7 +176,7 @@ impl OperationExecutor<'_> {
             query.byte_limit = query.byte_limit.min(MAX_SNAPSHOT_PAGE_BYTES);
         }
         let read = Arc::new(SnapshotRead { snapshot_id, snapshot, query, selection });
-        let SnapshotPlan { scan, increments, observations, .. } = loop {
+        let SnapshotPlan { scan, adds, observations, .. } = loop {
             let plan_rows = |read: &SnapshotRead, node: &Node, mode| read.plan_rows(&node.state.index, mode);
             let mut plan = self.run_in_snapshot(&read, 0, plan_rows).await?;
             let blocker = plan.blocker.take();
@@ -196,8 +198,8 @@ impl OperationExecutor<'_> {
                 .read_rows(&shared_scan.rows, mode)
         };
         let mut rows = self.run_in_snapshot(&read, scan.byte_count, read_rows).await?;
-        for (index, reservations) in increments {
-            rows[index] = Some(add_increments(&scan.rows[index].0, rows[index].take(), &reservations)?);
+        for (index, row_adds) in adds {
+            rows[index] = Some(apply_adds(&scan.rows[index].0, rows[index].take(), &row_adds)?);
         }
         self.add_scan_result(rows.len(), scan.byte_count)?;
         Ok(OperationResult {

@@ -62,8 +62,14 @@ impl HeldCounters {
     /// Every branch shard must be locked.
     pub fn from_live_branches(branches: &[PreparedBranch]) -> Self {
         let mut counters = BTreeMap::new();
-        for (key, _, counter) in branches.iter().flat_map(PreparedBranch::list_increments) {
-            let read_counter = || HeldCounter { committed: counter.lock().get_committed(), holder_count: 0 };
+        let rows = branches.iter().flat_map(PreparedBranch::list_escrow_rows);
+        for (LockedKey { key, .. }, row) in
+            rows.filter(|(locked, _)| matches!(locked.access, Access::Increment(_)))
+        {
+            let read_counter = || {
+                let committed = row.lock().get_committed().expect("a held counter is loaded").to_counter();
+                HeldCounter { committed, holder_count: 0 }
+            };
             counters.entry(key.clone()).or_insert_with(read_counter).holder_count += 1;
         }
         Self(counters)

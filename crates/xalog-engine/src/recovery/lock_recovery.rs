@@ -12,8 +12,11 @@ use crate::{
     admission::FlowControl,
     checkpoint::EncodedBranches,
     error::StoreError,
-    format::{keys::describe_key, records::PrepareRecord},
-    locks::{Acquisition, LockTable, WaitLimit},
+    format::{
+        keys::describe_key,
+        records::{Access, LockedKey, PrepareRecord},
+    },
+    locks::{Acquisition, LockTable, WaitLimit, escrow::CommittedRow},
     recovery::{RecoveredState, counter_recovery::HeldCounters},
     state::branches::{BranchTable, PreparedBranch},
 };
@@ -34,7 +37,13 @@ impl RestoredLocks {
         let has_keys = vote.keys.iter().all(|locked| {
             let mode = locked.access.get_lock_mode();
             matches!(
-                locks.acquire_key(&locked.key, &vote.id, mode, WaitLimit::NO_WAIT),
+                locks.acquire_fields(
+                    &locked.key,
+                    &vote.id,
+                    mode,
+                    locked.access.get_fields(),
+                    WaitLimit::NO_WAIT
+                ),
                 Acquisition::Granted(_)
             )
         });
@@ -48,22 +57,23 @@ impl RestoredLocks {
     }
 
     /// The branch has its locks. Its reservations were granted beside the others, or beside more.
-    fn add_reservations(
-        &self,
-        branch: &mut PreparedBranch,
-        counters: &HeldCounters,
-    ) -> Result<(), StoreError> {
-        for (key, increment) in branch.vote.list_increments() {
-            let shared_counter = self.locks.get_counter(key);
-            branch.counters.push(shared_counter.clone());
-            let mut counter = shared_counter.lock();
-            counter.committed = counters.get_committed(key);
-            if counter.committed.is_none() || counter.reserve_increment(None, increment.reservation).is_err()
-            {
+    fn add_reservations(&self, branch: &mut PreparedBranch) {
+        for (LockedKey { key, access }, _) in branch.vote.list_merged_rows() {
+            let row = self.locks.get_escrow_row(key).expect("the key has an escrow lock");
+            access.list_adds().for_each(|add| row.lock().restore_add(add));
+            branch.escrow_rows.push(row);
+        }
+    }
+
+    /// Every reservation has been added. The rows of fields are read later; see `xa::restored_rows`.
+    fn load_counters(&self, branch: &PreparedBranch, counters: &HeldCounters) -> Result<(), StoreError> {
+        for (LockedKey { key, access }, row) in branch.list_escrow_rows() {
+            let committed = counters.get_committed(key);
+            let load_counter = |committed| row.lock().load_committed(CommittedRow::from_counter(committed));
+            if matches!(access, Access::Increment(_)) && !committed.is_some_and(load_counter) {
                 return Err(StoreError::IndexDamaged(format!(
-                    "counter {} with {:?} does not permit the increment of branch {}",
+                    "counter {} with {committed:?} does not permit the increment of branch {}",
                     describe_key(key),
-                    counter.committed,
                     branch.vote.id
                 )));
             }
@@ -83,11 +93,14 @@ impl RestoredLocks {
                 .values()
                 .filter(|branch| Some(branch.sequence) > locked_sequence)
                 .try_for_each(|branch| self.add_branch(&branch.vote))?;
-            if !recovered.counters.is_empty() {
+            shard.prepared.values_mut().for_each(|branch| self.add_reservations(branch));
+        }
+        if !recovered.counters.is_empty() {
+            for shard in recovered.state.branches.lock_each_shard() {
                 shard
                     .prepared
-                    .values_mut()
-                    .try_for_each(|branch| self.add_reservations(branch, &recovered.counters))?;
+                    .values()
+                    .try_for_each(|branch| self.load_counters(branch, &recovered.counters))?;
             }
         }
         Ok(())

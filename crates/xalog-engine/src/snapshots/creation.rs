@@ -291,9 +291,8 @@ impl Node {
         }
         let wait_for_all = async {
             for (vote, decision) in waits {
-                let writes =
-                    vote.keys.iter().filter(|key| key.access.get_stored_row().is_some()).map(|key| &key.key);
-                let mut keys = writes.chain(vote.list_increments().map(|(key, _)| key));
+                let mut keys =
+                    vote.keys.iter().filter(|locked| locked.access.is_write()).map(|locked| &locked.key);
                 if keys.any(|key| (&range.start..&range.end).contains(&key)) {
                     decision.wait().await;
                 }

@@ -8,7 +8,7 @@ use xalog_index::{Entry, Key, Value};
 use crate::{
     format::{
         keys::KeyRange,
-        records::{Reservation, list_writes},
+        records::{ReservedAdd, list_writes},
     },
     request_error::RequestError,
     snapshots::{
@@ -22,14 +22,14 @@ use crate::{
 
 enum Change {
     Write(Value),
-    Increment(Reservation),
+    Add(ReservedAdd),
 }
 
 pub struct Snapshot {
     pub cut: Arc<Cut>,
     /// One for each of the cut's branches.
     visibilities: Vec<Visibility>,
-    /// Each with the index of its branch. A key has one write, or increments.
+    /// Each with the index of its branch. A key has one write, or adds.
     changes: BTreeMap<Key, SmallVec<[(usize, Change); 1]>>,
 }
 
@@ -41,11 +41,11 @@ pub struct Observations {
     pub durable_at: u64,
 }
 
-/// A key exists if it has an entry or an increment.
+/// A key exists if it has an entry or an add.
 pub struct Row {
     /// Never a tombstone.
     pub entry: Option<Entry>,
-    pub increments: Vec<Reservation>,
+    pub adds: Vec<ReservedAdd>,
 }
 
 /// A branch that keeps a key from being read.
@@ -77,11 +77,8 @@ impl Snapshot {
             for write in list_writes(&branch.vote.keys, branch.payload_location) {
                 changes.entry(write.key.clone()).or_default().push((index, Change::Write(write.value)));
             }
-            for (key, increment) in branch.vote.list_increments() {
-                changes
-                    .entry(key.clone())
-                    .or_default()
-                    .push((index, Change::Increment(increment.reservation)));
+            for (key, add) in branch.vote.list_adds() {
+                changes.entry(key.clone()).or_default().push((index, Change::Add(add)));
             }
         }
         Self { cut, visibilities, changes }
@@ -134,7 +131,7 @@ impl Snapshot {
         mut entry: Option<Entry>,
         observations: &mut Observations,
     ) -> Result<Row, Blocker> {
-        let mut increments = Vec::new();
+        let mut adds = Vec::new();
         for (index, change) in self.changes.get(key).into_iter().flatten() {
             let branch = &self.cut.branches[*index];
             let is_shown = match self.visibilities[*index] {
@@ -155,9 +152,9 @@ impl Snapshot {
             match change {
                 _ if !is_shown => {}
                 Change::Write(value) => entry = Some(Entry { version: branch.sequence, value: *value }),
-                Change::Increment(reservation) => increments.push(*reservation),
+                Change::Add(add) => adds.push(*add),
             }
         }
-        Ok(Row { entry: entry.filter(|entry| entry.value != Value::Tombstone), increments })
+        Ok(Row { entry: entry.filter(|entry| entry.value != Value::Tombstone), adds })
     }
 }

@@ -3,7 +3,10 @@
 use xalog_index::Index;
 use xalog_log::Manifest;
 
-use crate::{format::records::PrepareRecord, options::EngineOptions};
+use crate::{
+    format::records::{Access, PrepareRecord},
+    options::EngineOptions,
+};
 
 /// A checkpoint writes a table for each key space, its own file and the manifest, in whole blocks.
 const CHECKPOINT_ROUNDING_BYTES: u64 = 32 << 10;
@@ -13,10 +16,14 @@ const ENTRY_OVERHEAD: usize = 64;
 /// Bounds the space that a prepared branch takes in a checkpoint, and also what its commit adds to the index
 /// and the log.
 pub fn estimate_vote_bytes(vote: &PrepareRecord) -> u64 {
-    // A commit writes each counter's key to the log again.
-    let keys = vote.keys.iter().map(|locked| &locked.key).chain(vote.list_increments().map(|(key, _)| key));
+    // A commit writes the key and the value of each row that it adds to.
+    let merged_lengths = vote.list_merged_rows().map(|(locked, length)| locked.key.len() + length as usize);
+    let key_lengths = vote.keys.iter().map(|locked| match &locked.access {
+        Access::Fields(fields) => locked.key.len() + fields.locks.len() * ENTRY_OVERHEAD,
+        _ => locked.key.len(),
+    });
     let range_lengths = vote.ranges.iter().map(|range| range.start.len() + range.end.len());
-    let lengths = keys.map(|key| key.len()).chain(range_lengths);
+    let lengths = key_lengths.chain(merged_lengths).chain(range_lengths);
     let lock_bytes: usize = lengths.map(|length| length + ENTRY_OVERHEAD).sum();
     (vote.id.as_key().len() + ENTRY_OVERHEAD + vote.get_text_length() + lock_bytes) as u64
 }

@@ -28,15 +28,11 @@ use crate::{
     format::{
         branch_id::BranchId,
         keys::HEURISTIC_SPACE,
-        records::{HeuristicDetails, Outcome, PrepareRecord},
+        records::{HeuristicDetails, LockedKey, Outcome, PrepareRecord},
     },
-    locks::escrow::SharedCounter,
+    locks::escrow::SharedRow,
     request_error::RequestError,
-    state::{
-        segments::UsageChanges,
-        stream_liveness::StreamBinding,
-        workspace::{HeldIncrement, Workspace},
-    },
+    state::{segments::UsageChanges, stream_liveness::StreamBinding, workspace::Workspace},
     tuning::BRANCH_SHARD_COUNT,
 };
 
@@ -79,9 +75,9 @@ pub struct PreparedBranch {
     pub client: Option<Arc<str>>,
     #[serde(skip)]
     pub start_time: Option<Instant>,
-    /// One for each increment of `vote`, once its locks are held.
+    /// One for each of the [`PrepareRecord::list_merged_rows`] of `vote`, once its locks are held.
     #[serde(skip)]
-    pub counters: SmallVec<[SharedCounter; 2]>,
+    pub escrow_rows: SmallVec<[SharedRow; 2]>,
     /// Created by the first snapshot that needs the decision.
     #[serde(skip)]
     pub decision_signal: Option<DecisionSignal>,
@@ -97,14 +93,13 @@ impl PreparedBranch {
             record_length: record.get_length(),
             client: None,
             start_time: None,
-            counters: SmallVec::new(),
+            escrow_rows: SmallVec::new(),
             decision_signal: None,
         }
     }
 
-    pub fn list_increments(&self) -> impl Iterator<Item = HeldIncrement<'_>> {
-        let increments = self.counters.iter().zip(self.vote.list_increments());
-        increments.map(|(counter, (key, increment))| (key, increment.reservation, counter))
+    pub fn list_escrow_rows(&self) -> impl Iterator<Item = (&LockedKey, &SharedRow)> {
+        self.vote.list_merged_rows().map(|(locked, _)| locked).zip(&self.escrow_rows)
     }
 
     pub fn get_payload_location(&self) -> Location {

@@ -11,11 +11,12 @@ use crate::{
         branch_id::BranchId,
         keys::KeyRange,
         range_set::RangeSet,
-        records::{Access, LockedKey, PreparedIncrement, ReplacedValue},
+        records::{Access, LockedKey, PreparedFields, PreparedIncrement, ReplacedValue},
     },
     locks::{
         LockMode, LockTable,
-        escrow::{CommittedValue, Reservation, SharedCounter},
+        escrow::{CommittedValue, ReservedAdd, SharedRow},
+        fields::Field,
     },
     state::scan_gaps::ScanGaps,
 };
@@ -35,33 +36,33 @@ impl Access {
         match self {
             Self::Shared => LockMode::Shared,
             Self::Exclusive | Self::Put { .. } | Self::Delete { .. } => LockMode::Exclusive,
-            Self::Increment(_) | Self::Counter { .. } | Self::DamagedCounter { .. } => LockMode::Escrow,
+            Self::Fields(fields) if fields.adds.is_empty() => LockMode::FieldRead,
+            Self::Increment(_)
+            | Self::Fields(_)
+            | Self::Counter { .. }
+            | Self::DamagedCounter { .. }
+            | Self::MergedRow { .. } => LockMode::Escrow,
         }
     }
 }
 
-/// A granted reservation, with its key and its counter.
-pub type HeldIncrement<'a> = (&'a Key, Reservation, &'a SharedCounter);
-
 pub struct EscrowHold {
-    pub counter: SharedCounter,
-    /// `None` only while the branch's first increment of the key is running.
-    pub reservation: Option<Reservation>,
-}
-
-impl EscrowHold {
-    pub fn get_reservation(&self) -> Reservation {
-        self.reservation.unwrap_or_default()
-    }
+    pub row: SharedRow,
+    /// The granted reservations, one for each offset.
+    pub adds: Vec<ReservedAdd>,
+    /// Of the committed value.
+    pub value_length: u32,
 }
 
 #[derive(Default)]
 pub struct Workspace {
     pub keys: BTreeMap<Key, KeyState>,
-    /// One for each of `keys` whose mode is [`LockMode::Escrow`].
+    /// The requested fields of each of `keys` whose mode has fields.
+    pub field_locks: BTreeMap<Key, Vec<Field>>,
+    /// One for each of `keys` whose mode is [`LockMode::Escrow`], once its value is known.
     pub escrow_holds: BTreeMap<Key, EscrowHold>,
-    /// What the counters add to the commit record.
-    pub counter_write_bytes: usize,
+    /// What the rows of `escrow_holds` add to the commit record.
+    pub merged_write_bytes: usize,
     /// The range locks as the lock table has them. They are disjoint.
     pub ranges: Vec<KeyRange>,
     /// The union of `ranges`.
@@ -84,7 +85,7 @@ pub struct Workspace {
 }
 
 impl Workspace {
-    /// Must be called whenever the branch writes a value to `key` or increments it.
+    /// Must be called whenever the branch writes a value to `key` or adds to it.
     pub fn exclude_from_scan_gaps(&mut self, key: &Key) {
         self.scan_gaps.exclude_key(key, &self.keys);
     }
@@ -101,7 +102,7 @@ impl Workspace {
         !self.escrow_holds.is_empty() || self.keys.values().any(|state| matches!(state.write, Some(Some(_))))
     }
 
-    /// `committed_values` are those of [`Self::list_increments`]. Only a record needs them.
+    /// `committed_values` are those of [`Self::list_counters`]. Only a prepare record needs them.
     pub fn list_locked_keys(
         &self,
         mut committed_values: impl Iterator<Item = CommittedValue>,
@@ -113,13 +114,20 @@ impl Workspace {
                 (Some(None), _) => Access::Delete { replaced },
                 (None, LockMode::Exclusive) => Access::Exclusive,
                 (None, LockMode::Shared) => Access::Shared,
-                (None, LockMode::Escrow) => Access::Increment(Box::new(PreparedIncrement {
-                    reservation: self
-                        .escrow_holds
-                        .get(key)
-                        .map(EscrowHold::get_reservation)
-                        .unwrap_or_default(),
-                    committed: committed_values.next().unwrap_or_default(),
+                (None, LockMode::Escrow) if self.is_counter(key) => {
+                    Access::Increment(Box::new(PreparedIncrement {
+                        reservation: self
+                            .get_adds(key)
+                            .first()
+                            .map(|add| add.reservation)
+                            .unwrap_or_default(),
+                        committed: committed_values.next().unwrap_or_default(),
+                    }))
+                }
+                (None, LockMode::Escrow | LockMode::FieldRead) => Access::Fields(Box::new(PreparedFields {
+                    locks: self.field_locks[key].clone(),
+                    adds: self.get_adds(key).to_vec(),
+                    value_length: self.escrow_holds.get(key).map_or(0, |hold| hold.value_length),
                 })),
             };
             LockedKey { key: key.clone(), access }
@@ -137,15 +145,29 @@ impl Workspace {
         values
     }
 
-    pub fn list_increments(&self) -> impl Iterator<Item = HeldIncrement<'_>> {
-        self.escrow_holds.iter().map(|(key, hold)| (key, hold.get_reservation(), &hold.counter))
+    fn is_counter(&self, key: &Key) -> bool {
+        self.field_locks[key] == [Field::COUNTER]
+    }
+
+    fn get_adds(&self, key: &Key) -> &[ReservedAdd] {
+        self.escrow_holds.get(key).map_or(&[], |hold| &hold.adds)
+    }
+
+    /// The rows that the branch has incremented, in key order.
+    pub fn list_counters(&self) -> impl Iterator<Item = &SharedRow> {
+        self.escrow_holds.iter().filter(|(key, _)| self.is_counter(key)).map(|(_, hold)| &hold.row)
+    }
+
+    /// In key order.
+    pub fn list_escrow_rows(&self) -> impl Iterator<Item = &SharedRow> {
+        self.escrow_holds.values().map(|hold| &hold.row)
     }
 
     /// Releases everything, and wakes a request that is waiting for a lock. May be repeated.
     pub fn release(&mut self, owner: &BranchId, locks: &LockTable, flow_control: &FlowControl) {
         let finished = std::mem::replace(self, Self { is_finished: true, ..Self::default() });
         for hold in finished.escrow_holds.values() {
-            hold.counter.lock().release_reservation(hold.reservation, 0);
+            hold.row.lock().release_adds(hold.adds.iter().copied(), 0);
         }
         // No release sequence: a crash releases these locks too, so their release reveals nothing.
         for key in finished.keys.keys().chain(&finished.range_wait_key) {

@@ -49,6 +49,7 @@ pub struct EngineStatus {
     pub congestion_conflict_count: u64,
     /// Waits of increments whose bounds depended on undecided branches.
     pub escrow_wait_count: u64,
+    pub whole_row_conflict_count: u64,
 
     /// Every segment file, including spares and those that await removal or reuse.
     pub log_bytes: u64,
@@ -142,6 +143,7 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         branch_memory_bytes: node.flow_control.usage.memory_bytes.load(Ordering::Relaxed) as u64,
         lock_wait_count: load(&counters.lock_wait_count),
         escrow_wait_count: load(&counters.escrow_wait_count),
+        whole_row_conflict_count: node.locks.get_whole_row_conflict_count(),
         lock_conflict_count: load(&counters.lock_conflict_count),
         congestion_conflict_count: load(&counters.congestion_conflict_count),
         log_bytes: manifest.sum_segment_lengths() + node.log.get_recyclable_bytes(),

@@ -72,7 +72,7 @@ fn check_locks<'a>(
     ranges: &[KeyRange],
 ) -> Result<(), Denial> {
     for (key, mode) in keys {
-        let access = if mode == LockMode::Shared { KeyAccess::Read } else { KeyAccess::Write };
+        let access = if mode.is_write() { KeyAccess::Write } else { KeyAccess::Read };
         permissions.check_key(access, to_user_key(key))?;
     }
     for range in ranges {

@@ -13,7 +13,6 @@ use crate::{
         branch_id::BranchId,
         records::{LogRecord, Outcome, PrepareRecord, encode_record},
     },
-    locks::escrow::SharedCounter,
     node::Node,
     reads::ReadPriority,
     reply::Reply,
@@ -162,18 +161,15 @@ impl Node {
         check_context_length(&coordinator_context)?;
         self.known_timelines.admit_vote(self.get_writer(), shard)?;
         let mut workspace = branch.workspace.lock();
-        let counters: SmallVec<_> =
-            workspace.list_increments().map(|(.., counter)| counter.clone()).collect();
         // Locked until the append, so that no commit precedes the record and is missing from its values.
-        let locked_counters: SmallVec<[_; 2]> =
-            counters.iter().map(|counter: &SharedCounter| counter.lock()).collect();
+        let locked_counters: SmallVec<[_; 2]> = workspace.list_counters().map(|row| row.lock()).collect();
+        let committed_values =
+            locked_counters.iter().map(|row| row.get_committed().expect("it was read").to_counter());
         let vote = Arc::new(PrepareRecord {
             id: branch.id.clone(),
             time_unix_ms: self.environment.scheduler.get_unix_time_ms(),
             coordinator_context,
-            keys: workspace
-                .list_locked_keys(locked_counters.iter().map(|counter| counter.get_committed()))
-                .collect(),
+            keys: workspace.list_locked_keys(committed_values).collect(),
             ranges: workspace.ranges.clone(),
             client_name: branch.client_name.clone(),
             owner: branch.owner.as_ref().map(|owner| get_logged_owner(&self.log, owner).clone()),
@@ -199,6 +195,7 @@ impl Node {
         drop(locked_counters);
         let payload = appended.location.advance_by(record.get_payload_offset());
         self.state.cache_values(&vote.keys, payload, &values);
+        let escrow_rows = workspace.list_escrow_rows().cloned().collect();
         *workspace = Workspace { is_finished: true, ..Workspace::default() };
         shard.active.remove(&branch.id);
         let prepared = PreparedBranch {
@@ -209,7 +206,7 @@ impl Node {
             record_length: appended.length,
             client: Some(branch.client.clone()),
             start_time: Some(branch.start_time),
-            counters,
+            escrow_rows,
             decision_signal: None,
         };
         self.state.apply_prepare(shard, prepared);
@@ -227,19 +224,21 @@ impl Node {
         self.space.admit_record(
             &self.log,
             WriteKind::from_workspace(&workspace),
-            workspace.byte_count,
+            workspace.byte_count + workspace.merged_write_bytes,
             0,
             0,
         )?;
         self.space.record_deletes(&workspace);
-        let keys = workspace.list_locked_keys(std::iter::empty());
+        let keys = workspace.list_locked_keys(std::iter::empty()).filter(|locked| locked.access.is_write());
+        let (writes, merged_keys): (_, Vec<_>) =
+            keys.partition(|locked| locked.access.get_stored_row().is_some());
         let update = Update {
             decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),
             active_owner: branch.get_subject(),
-            writes: keys.filter(|locked| locked.access.get_stored_row().is_some()).collect(),
+            writes,
             values: workspace.list_values(),
             large_payload,
-            increments: workspace.list_increments().collect(),
+            escrow_rows: merged_keys.iter().zip(workspace.list_escrow_rows()).collect(),
             ..Update::default()
         };
         let sequence = self.get_writer().log_update(shard, update);

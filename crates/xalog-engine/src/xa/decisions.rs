@@ -1,6 +1,9 @@
 //! Phase two: `Commit`, `Rollback`, `Forget` and `ReleaseOutcomes`.
 
-use std::{ops::Bound, sync::Arc};
+use std::{
+    ops::{Bound, ControlFlow},
+    sync::Arc,
+};
 
 use xalog_log::SyncMode;
 use xalog_proto::{
@@ -28,6 +31,7 @@ use crate::{
         epoch_gaps::is_unused_range,
         expiry_threshold::{get_range_count_limit, parse_start_time_ms},
         release_bounds::parse_release_bounds,
+        restored_rows::list_unloaded_rows,
         update::{Update, append_with_mode},
         vote_fence::{ConditionalRollback, take_fence},
     },
@@ -102,14 +106,15 @@ impl Node {
         let (id, outcome) = (decision.id.clone(), decision.outcome);
         let branch = &shard.prepared[&id];
         self.prefetch_decision(&branch.vote);
-        let escrow_holder = (outcome.is_committed() && !branch.counters.is_empty()).then(|| branch.clone());
-        let (decision, list_increments) =
-            (Some(decision), || escrow_holder.iter().flat_map(PreparedBranch::list_increments));
+        let escrow_holder =
+            (outcome.is_committed() && !branch.escrow_rows.is_empty()).then(|| branch.clone());
+        let (decision, list_escrow_rows) =
+            (Some(decision), || escrow_holder.iter().flat_map(PreparedBranch::list_escrow_rows));
         let Some(reason) = heuristic_reason else {
             let update = Update {
                 decision,
                 writes,
-                increments: list_increments().collect(),
+                escrow_rows: list_escrow_rows().collect(),
                 sync_mode,
                 ..Update::default()
             };
@@ -131,7 +136,7 @@ impl Node {
             writes,
             values: vec![&value],
             large_payload: None,
-            increments: list_increments().collect(),
+            escrow_rows: list_escrow_rows().collect(),
             sync_mode,
         };
         let sequence = self.get_writer().log_update(shard, update);
@@ -141,48 +146,49 @@ impl Node {
 
     pub async fn commit(
         self: &Arc<Self>,
-        request: CommitRequest,
+        mut request: CommitRequest,
         permissions: CallerPermissions<'_>,
     ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let sync_mode = SyncMode::from_flag(request.defers_sync);
-        let decided = self.with_branch_and_owner(
-            &id,
-            permissions,
-            ReadPriority::Decision,
-            |shard, lookup, owner_number| {
-                self.check_expected_vote(
-                    request.expected_vote.as_deref(),
-                    permissions,
-                    shard,
-                    &id,
-                    &lookup,
-                    owner_number,
-                )?;
-                match lookup {
-                    BranchLookup::Prepared { .. }
-                        if request.unless_fenced && shard.fenced_ids.contains(&id) =>
-                    {
-                        Err(RequestError::from_state("commit fenced", &id, &lookup))
-                    }
-                    BranchLookup::Prepared { sequence } => {
-                        let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
-                        let owner =
-                            self.keeps_commit_owner(&id).then(|| shard.prepared[&id].vote.owner.clone());
-                        let (sequence, is_heuristic) =
-                            self.decide_prepared(shard, decision, request.heuristic_reason, sync_mode);
-                        owner.inspect(|owner| shard.commit_owners.record_commit(sequence, owner.as_ref()));
-                        Ok((sequence, is_heuristic))
-                    }
-                    BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
-                        Ok((sequence, is_heuristic))
-                    }
-                    lookup => Err(self.create_state_error("commit", &id, &lookup)),
+        let mut try_commit = |shard: &mut BranchShard, lookup: BranchLookup, owner_number| {
+            let expected_vote = request.expected_vote.as_deref();
+            self.check_expected_vote(expected_vote, permissions, shard, &id, &lookup, owner_number)?;
+            match lookup {
+                BranchLookup::Prepared { .. } if request.unless_fenced && shard.fenced_ids.contains(&id) => {
+                    Err(RequestError::from_state("commit fenced", &id, &lookup))
                 }
-            },
-        );
-        let (durable_at, heuristic) = decided.await?;
+                BranchLookup::Prepared { sequence } => {
+                    let branch = &shard.prepared[&id];
+                    let unloaded_rows = list_unloaded_rows(branch);
+                    if !unloaded_rows.is_empty() {
+                        return Ok(ControlFlow::Continue(unloaded_rows));
+                    }
+                    let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
+                    let owner = self.keeps_commit_owner(&id).then(|| branch.vote.owner.clone());
+                    let (sequence, is_heuristic) =
+                        self.decide_prepared(shard, decision, request.heuristic_reason.take(), sync_mode);
+                    owner.inspect(|owner| shard.commit_owners.record_commit(sequence, owner.as_ref()));
+                    Ok(ControlFlow::Break((sequence, is_heuristic)))
+                }
+                BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
+                    Ok(ControlFlow::Break((sequence, is_heuristic)))
+                }
+                lookup => Err(self.create_state_error("commit", &id, &lookup)),
+            }
+        };
+        let (durable_at, heuristic) = loop {
+            match self
+                .with_branch_and_owner(&id, permissions, ReadPriority::Decision, &mut try_commit)
+                .await?
+            {
+                ControlFlow::Break(decided) => break decided,
+                ControlFlow::Continue(unloaded_rows) => {
+                    Box::pin(self.load_restored_rows(unloaded_rows)).await?
+                }
+            }
+        };
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
         Ok(Reply { sync_mode, ..Reply::new(response, self.cover_forget(durable_at, heuristic)) })
     }

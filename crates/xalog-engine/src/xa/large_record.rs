@@ -41,7 +41,7 @@ fn build_payload(workspace: &Workspace, other_metadata_length: usize) -> LargePa
         + MAX_FIXED_METADATA_LENGTH;
     let value_bytes: usize =
         workspace.list_puts().map(|(_, value)| value.len() + VALUE_CHECKSUM_SIZE as usize).sum();
-    let mut payload = LargePayload::new(metadata_length, value_bytes + counter_bytes);
+    let mut payload = LargePayload::new(metadata_length, value_bytes + workspace.merged_write_bytes);
     for (key, value) in workspace.list_puts() {
         payload.append_checksum(compute_value_checksum(key, value));
         payload.append_bytes(value);

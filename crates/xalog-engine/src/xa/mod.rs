@@ -44,6 +44,7 @@ pub mod read_barrier;
 mod release_bounds;
 mod rename;
 pub mod resolver_groups;
+mod restored_rows;
 pub mod stale_mark;
 pub mod transaction_lookup;
 pub mod update;

@@ -15,12 +15,15 @@ use crate::{
             Access, Decision, LockedKey, LogRecord, Outcome, ReplacedValue, encode_record, list_writes,
         },
     },
-    locks::{LockTable, contention::ContentionPolicy, escrow::CommittedValue},
+    locks::{
+        LockTable,
+        contention::ContentionPolicy,
+        escrow::{CommittedRow, SharedRow},
+    },
     space::DiskSpace,
     state::{
         State,
         branches::{BranchShard, PreparedBranch},
-        workspace::HeldIncrement,
     },
     xa::xid_claims::XidClaims,
 };
@@ -35,8 +38,8 @@ pub struct Update<'a> {
     pub values: Vec<&'a [u8]>,
     /// Holds `values` already.
     pub large_payload: Option<Box<LargePayload>>,
-    /// Those that the decision commits, in key order, which is the order of the counters' mutexes.
-    pub increments: SmallVec<[HeldIncrement<'a>; 2]>,
+    /// The keys whose adds the decision commits, in key order, which is the order of the rows' mutexes. Each row is loaded.
+    pub escrow_rows: SmallVec<[(&'a LockedKey, &'a SharedRow); 2]>,
     pub sync_mode: SyncMode,
 }
 
@@ -46,6 +49,18 @@ pub fn locate_internal_row(state: &State, key: &[u8], mode: ReadMode) -> Option<
     let location = ReplacedValue::from_value(state.index.get(key, mode).ok()??.value)?;
     // No lock keeps the row at its offset.
     Some(ReplacedValue { offset: None, ..location })
+}
+
+/// The write that commits the adds of `access`. `value` is their result, or `None` if the row is damaged.
+fn to_merged_write(access: &Access, value: Option<&[u8]>, replaced: Option<ReplacedValue>) -> Access {
+    match (access, value) {
+        (_, None) => Access::DamagedCounter { replaced },
+        (Access::Fields(_), Some(value)) => Access::MergedRow { length: value.len() as u32, replaced },
+        (_, Some(value)) => Access::Counter {
+            value: i64::from_be_bytes(value.try_into().expect("a counter has 8 bytes")),
+            replaced,
+        },
+    }
 }
 
 pub fn append_record(
@@ -84,7 +99,7 @@ pub struct RecordWriter<'a> {
 impl RecordWriter<'_> {
     /// Returns the sequence number of the record.
     pub fn log_update(&self, shard: &mut BranchShard, update: Update<'_>) -> u64 {
-        let Update { mut decision, active_owner, mut writes, values, large_payload, increments, sync_mode } =
+        let Update { mut decision, active_owner, mut writes, values, large_payload, escrow_rows, sync_mode } =
             update;
         if let Some(decision) = &mut decision {
             decision.owner_number =
@@ -95,25 +110,22 @@ impl RecordWriter<'_> {
                 *replaced = locate_internal_row(self.state, key, ReadMode::CachedOnly);
             }
         }
-        // Holders of one counter commit under different shards. Each counter stays locked until its new
-        // value is in the index, so that the log, the index and the counter have the commits in one order.
-        let mut counters = SmallVec::<[_; 2]>::new();
-        for (key, reservation, counter) in increments {
-            let counter = counter.lock();
-            let committed = counter.get_committed();
-            if committed.is_damaged() {
-                let access = Access::DamagedCounter { replaced: committed.location };
-                writes.push(LockedKey { key: key.clone(), access });
-                counters.push((counter, reservation, None));
-                continue;
-            }
-            let value = reservation.add_to(committed.value).expect("a granted reservation can always commit");
+        // Holders of one row commit under different shards. Each row stays locked until its new value is
+        // in the index, so that the log, the index and the row have the commits in one order.
+        let mut merged_rows = SmallVec::<[_; 2]>::new();
+        for (LockedKey { key, access }, row) in escrow_rows {
+            let row = row.lock();
+            let value = row.merge_adds(access.list_adds());
+            let replaced = row.get_committed().and_then(|committed| committed.location);
             writes.push(LockedKey {
                 key: key.clone(),
-                access: Access::Counter { value, replaced: committed.location },
+                access: to_merged_write(access, value.as_deref(), replaced),
             });
-            counters.push((counter, reservation, Some(value)));
+            merged_rows.push((row, access, value));
         }
+        let (put_count, mut values) = (values.len(), values);
+        let field_rows = merged_rows.iter().filter(|(_, access, _)| matches!(access, Access::Fields(_)));
+        values.extend(field_rows.filter_map(|(.., value)| value.as_deref()));
         let content = LogRecord::Update { decision, writes };
         let record = encode_record(&content, &values, large_payload.as_deref());
         let LogRecord::Update { decision, writes } = content else { unreachable!("the record is an update") };
@@ -121,18 +133,14 @@ impl RecordWriter<'_> {
             append_with_mode(self.log, shard, &record, large_payload, sync_mode);
         let payload = location.advance_by(record.get_payload_offset());
         self.state.apply_writes(shard, &writes, payload, sequence);
-        self.state.cache_values(&writes, payload, &values);
-        let counter_writes = list_writes(&writes, payload).skip(writes.len() - counters.len());
-        for ((mut counter, reservation, value), write) in counters.into_iter().zip(counter_writes) {
-            counter.release_reservation(Some(reservation), sequence);
+        self.state.cache_values(&writes, payload, &values[..put_count]);
+        let merged_writes = list_writes(&writes, payload).skip(writes.len() - merged_rows.len());
+        for ((mut row, access, value), write) in merged_rows.into_iter().zip(merged_writes) {
+            if let Some(value) = &value {
+                self.state.index.replace_cached_value(write.key, write.value, value);
+            }
             let location = ReplacedValue::from_value(write.value);
-            let Some(value) = value else {
-                counter.committed = Some(CommittedValue::from_damaged_value(location));
-                continue;
-            };
-            assert!(counter.get_committed().version < sequence, "the versions of a counter must ascend");
-            counter.committed = Some(CommittedValue { value, version: sequence, location });
-            self.state.index.replace_cached_value(write.key, write.value, &value.to_be_bytes());
+            row.commit_adds(access.list_adds(), CommittedRow { value, version: sequence, location });
         }
         if let Some(decision) = &decision {
             shard.outcome_counts[decision.outcome as usize] += 1;
@@ -153,7 +161,7 @@ impl RecordWriter<'_> {
         sequence
     }
 
-    /// `decision` commits no increment.
+    /// `decision` commits no add.
     pub fn log_decision(
         &self,
         shard: &mut BranchShard,
@@ -168,8 +176,8 @@ impl RecordWriter<'_> {
     fn release_prepared_locks(&self, branch: &PreparedBranch, outcome: Outcome, sequence: u64) {
         let vote = &*branch.vote;
         if !outcome.is_committed() {
-            for (_, reservation, counter) in branch.list_increments() {
-                counter.lock().release_reservation(Some(reservation), sequence);
+            for (locked, row) in branch.list_escrow_rows() {
+                row.lock().release_adds(locked.access.list_adds(), sequence);
             }
         }
         for LockedKey { key, access } in &vote.keys {

@@ -96,7 +96,7 @@ async fn counter_that_a_branch_increments_and_then_deletes_stays_deleted() {
     assert_eq!(node.rebuild().await.read_value("sailing").await, None);
 }
 
-fn find_counter_value(node: &TestNode, value: i64) -> (PathBuf, u64) {
+pub fn find_counter_value(node: &TestNode, value: i64) -> (PathBuf, u64) {
     let find_value = |path: PathBuf| {
         let bytes = node.disk.read_file(&path);
         Some((path, bytes.windows(8).position(|window| window == value.to_be_bytes())? as u64))

@@ -47,7 +47,11 @@ async fn write_fixture() {
         )
         .await
         .unwrap();
+        node.start(&name("row"), vec![put(&name("fields"), encode_fields(&[100, 7]))], Commit).await.unwrap();
+        let sell_slots = |count: i64| update(&name("fields"), [check_field(8, 7), add_field(0, -count)]);
+        node.start(&name("update"), vec![sell_slots(10)], Commit).await.unwrap();
         let operations = vec![
+            sell_slots(60),
             put(&name("pending"), prefix),
             scan(&name("r1"), &name("r9"), 0),
             increment(&name("counter"), -60),
@@ -333,7 +337,17 @@ async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log()
                         node.start(&name("sale"), vec![increment(&name("counter"), -31)], Commit).await;
                     assert_eq!(get_code(sale), ErrorCode::LockConflict);
                 }
+                if version >= 6 {
+                    for (suffix, add) in [("field sale", add_field(0, -31)), ("tariff", add_field(8, 1))] {
+                        let result =
+                            node.start(&name(suffix), vec![update(&name("fields"), [add])], Commit).await;
+                        assert_eq!(get_code(result), ErrorCode::LockConflict);
+                    }
+                }
                 node.commit(&name("in doubt")).await.unwrap();
+                if version >= 6 {
+                    assert_eq!(node.read_value(&name("fields")).await.unwrap(), encode_fields(&[30, 7]));
+                }
                 if version >= 2 {
                     assert_eq!(node.read_counter(&name("counter")).await, 30);
                 }

@@ -183,13 +183,26 @@ fn deletes_free_a_volume_whose_reserve_has_no_room_for_a_merge() {
 /// Fills the volume with prepared increments of 50 keys each. Their commits take as much log as the prepares did.
 async fn check_increments_commit_on_full_volume(shares_keys: bool, restarts_before_commits: bool) {
     let build_key = |name: &str, index| format!("{}/{index:-<400}", if shares_keys { "" } else { name });
+    let build_increments = |name: &str| (0..50).map(|index| increment(&build_key(name, index), 1)).collect();
+    let (node, names) =
+        commit_holders_of_full_volume(Vec::new(), build_increments, restarts_before_commits).await;
+    let expected_value = if shares_keys { names.len() as i64 } else { 1 };
+    assert_eq!(node.read_counter(&build_key(&names[0], 0)).await, expected_value);
+}
+
+/// Returns the restarted node, and the names of the branches.
+async fn commit_holders_of_full_volume(
+    initial_operations: Vec<Operation>,
+    build_operations: impl Fn(&str) -> Vec<Operation>,
+    restarts_before_commits: bool,
+) -> (TestNode, Vec<String>) {
     let mut node = TestNode::create(EngineOptions { segment_size: 128 << 10, ..get_small_options() });
     node.disk.set_capacity(24 << 20);
+    node.start("load", initial_operations, Commit).await.unwrap();
     let (mut names, mut refusal_count) = (Vec::new(), 0);
     while refusal_count < 3 {
         let name = format!("{}/{refusal_count}", names.len());
-        let increments = (0..50).map(|index| increment(&build_key(&name, index), 1)).collect();
-        match node.start(&name, increments, Prepare).await {
+        match node.start(&name, build_operations(&name), Prepare).await {
             Ok(_) => {
                 refusal_count = 0;
                 names.push(name);
@@ -209,8 +222,19 @@ async fn check_increments_commit_on_full_volume(shares_keys: bool, restarts_befo
     let commits = futures::future::try_join_all(names.iter().map(|name| node.commit(name)));
     let result = tokio::time::timeout(REFUSAL_TIMEOUT, commits).await;
     result.unwrap_or_else(|_| panic!("a commit is blocked: {:?}", node.engine.get_status())).unwrap();
-    let expected_value = if shares_keys { names.len() as i64 } else { 1 };
-    assert_eq!(node.lose_power().await.read_counter(&build_key(&names[0], 0)).await, expected_value);
+    (node.lose_power().await, names)
+}
+
+/// Each commit takes a hundred times as much log as its prepare did.
+#[tokio::test(start_paused = true)]
+async fn holders_of_fields_that_filled_the_volume_can_commit() {
+    for restarts_before_commits in [false, true] {
+        let keys = Vec::from_iter((0..8).map(|index| format!("row/{index}")));
+        let puts = keys.iter().map(|key| put(key, vec![0; 4096])).collect();
+        let build_updates = |_: &str| keys.iter().map(|key| update(key, [add_field(0, 1)])).collect();
+        let (node, names) = commit_holders_of_full_volume(puts, build_updates, restarts_before_commits).await;
+        assert_eq!(node.read_value("row/7").await.unwrap()[..8], encode_fields(&[names.len() as i64]));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ mod epoch_gaps;
 mod evicted_reads;
 mod exhaustion;
 mod expiry_threshold;
+mod fields;
 mod first_vote;
 mod foreign_checkpoint;
 mod format;

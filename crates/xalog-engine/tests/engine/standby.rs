@@ -76,7 +76,13 @@ impl Pair {
     fn create_operation(&mut self) -> Operation {
         let key_number = self.random.random_range(0..KEY_COUNT);
         let key = format!("key-{key_number:03}");
-        match self.random.random_range(0..10) {
+        let row_key = format!("row-{}", key_number % COUNTER_COUNT);
+        match self.random.random_range(0..13) {
+            10 if self.prepared_names.len() < 4 => put(&row_key, encode_fields(&[20, 20, 7])),
+            10.. => {
+                let add = add_field(8 * self.random.random_range(0..2), self.random.random_range(-5..8));
+                update(&row_key, [check_field(16, 7), add])
+            }
             0 => get(&key),
             1 => delete(&key),
             2 => scan(&key, &format!("key-{:03}", key_number + 3), 10),

@@ -44,6 +44,24 @@ pub fn increment(key: &str, delta: i64) -> Operation {
     }
 }
 
+pub fn update(key: &str, fields: impl IntoIterator<Item = field_operation::Kind>) -> Operation {
+    let fields = fields.into_iter().map(|kind| FieldOperation { kind: Some(kind) }).collect();
+    Operation { kind: Some(Kind::Update(Update { key: key.into(), fields })) }
+}
+
+/// The field may not fall below zero.
+pub fn add_field(offset: u32, delta: i64) -> field_operation::Kind {
+    field_operation::Kind::Add(FieldAdd { offset, delta, minimum: Some(0), maximum: None })
+}
+
+pub fn check_field(offset: u32, expected: i64) -> field_operation::Kind {
+    field_operation::Kind::Check(FieldCheck { offset, expected_value: expected.to_be_bytes().into() })
+}
+
+pub fn encode_fields(fields: &[i64]) -> Vec<u8> {
+    fields.iter().flat_map(|field| field.to_be_bytes()).collect()
+}
+
 pub fn put(key: &str, value: impl Into<Vec<u8>>) -> Operation {
     Operation { kind: Some(Kind::Put(Put { key: key.into(), value: value.into() })) }
 }

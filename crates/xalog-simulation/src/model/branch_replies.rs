@@ -4,14 +4,14 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::time::Instant;
 use xalog_proto::{
     BranchState, Completion, Error, ErrorCode, ExecuteRequest, ExecuteResponse, GetBranchResponse,
-    HeuristicBranch, InDoubtBranch, Request, Response, operation::Kind,
+    HeuristicBranch, InDoubtBranch, Request, Response,
 };
 
 use super::{
     Call, Model, Phase,
-    counters::get_bounds,
-    locks::{Lock, LockMode, has_conflict},
-    rows::Evaluation,
+    counters::has_empty_bounds,
+    locks::{Lock, LockMode, has_conflict, list_upgrades},
+    rows::{Evaluation, Failure},
 };
 
 impl Model {
@@ -136,13 +136,14 @@ impl Model {
         let changes = std::mem::take(&mut self.branches[index].work.changes);
         let mut evaluation = Evaluation::new(&self.rows, call.start_step, self.step, changes);
         evaluation.check_results(&request.operations, &response.results)?;
-        let Evaluation { changes, upgraded_locks, observed_commits, .. } = evaluation;
+        let Evaluation { changes, observed_commits, .. } = evaluation;
 
-        let (unlocked_reads, locks): (Vec<_>, Vec<_>) =
-            Lock::from_unflagged_results(&request.operations, &response.results)
-                .into_iter()
-                .chain(upgraded_locks)
-                .partition(|lock| lock.mode == LockMode::ReadCommitted);
+        let requested_locks = Lock::from_unflagged_results(&request.operations, &response.results);
+        let upgrades = list_upgrades(&requested_locks, &self.branches[index].work.locks);
+        let (unlocked_reads, locks): (Vec<_>, Vec<_>) = requested_locks
+            .into_iter()
+            .chain(upgrades)
+            .partition(|lock| lock.mode == LockMode::ReadCommitted);
         self.check_blockers_released(call, &response.results)?;
         for other_index in self.list_branches(Phase::holds_locks) {
             if other_index != index && has_conflict(&locks, &self.branches[other_index].work.locks) {
@@ -253,13 +254,9 @@ impl Model {
                 "no other request or branch held a conflicting lock"
             );
         } else {
-            let operation_index = error.operation_index.context("operation_index must be set")? as usize;
-            let increment =
-                match request.operations.get(operation_index).and_then(|operation| operation.kind.as_ref()) {
-                    Some(Kind::Increment(increment)) => Some(increment),
-                    _ => None,
-                };
-            let needs_lock = increment.is_none_or(|increment| !get_bounds(increment).is_empty());
+            let failure = Failure::from_error(error, &request.operations)?;
+            let operation_index = failure.operation_index;
+            let needs_lock = !has_empty_bounds(&request.operations[operation_index]);
             for (blocker_index, _) in
                 call.blockers.iter().filter(|blocker| needs_lock && blocker.1 == operation_index)
             {
@@ -268,14 +265,12 @@ impl Model {
             let observed_commits = (call.start_step..=self.step).find_map(|step| {
                 let changes = self.branches[index].work.changes.clone();
                 let mut evaluation = Evaluation::new(&self.rows, call.start_step, step, changes);
-                let failure = evaluation.find_failing_operation(&request.operations);
-                let increments =
-                    increment.and_then(|increment| evaluation.changes.increments.get(&increment.key));
+                let is_explained = evaluation.explains_failure(&request.operations, failure);
                 let is_premature = error.code() == ErrorCode::ConditionFailed
-                    && increments
-                        .is_some_and(|increments| self.depends_on_undecided_write(call, step, increments));
-                (failure == Some((operation_index, error.code())) && !is_premature)
-                    .then_some(evaluation.observed_commits)
+                    && evaluation.failed_counter.is_some_and(|id| {
+                        self.depends_on_undecided_write(call, step, &id, &evaluation.changes.increments[&id])
+                    });
+                (is_explained && !is_premature).then_some(evaluation.observed_commits)
             });
             let message =
                 "that operation is not the first to fail in every outcome of the undecided branches";

@@ -1,4 +1,4 @@
-//! The grant rule of `Increment`: whichever holders commit, each one's bounds hold.
+//! The grant rule of `Increment` and `FieldAdd`: whichever holders commit, each one's bounds hold.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,27 +6,82 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use xalog_proto::{ErrorCode, Increment, operation::Kind};
+use xalog_proto::{ErrorCode, FieldAdd, Operation, field_operation, operation::Kind};
 
-use super::{Call, Model, Phase, Step, get_operations};
+use super::{Call, Model, Phase, Step, get_operations, locks::Field};
 
+/// An integer that branches add to.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CounterId {
+    pub key: Vec<u8>,
+    /// `None` for the whole value of an `Increment`.
+    pub offset: Option<u32>,
+}
+
+/// The `offset` of each is that of its [`CounterId`], or 0.
+pub type Increment = FieldAdd;
 /// A branch's increments, in order, of each key that it has not read or written since.
-pub type Increments = BTreeMap<Vec<u8>, Vec<Increment>>;
+pub type Increments = BTreeMap<CounterId, Vec<Increment>>;
 type ValueRange = RangeInclusive<i128>;
 
-pub fn parse_counter(value: Option<&[u8]>) -> Result<i64, ErrorCode> {
-    value.map_or(Ok(0), |bytes| bytes.try_into().map(i64::from_be_bytes).or(Err(ErrorCode::InvalidArgument)))
+impl CounterId {
+    pub fn to_field(&self) -> Field {
+        self.offset.map_or(Field::COUNTER, Field::for_add)
+    }
+
+    pub fn read_integer(&self, value: Option<&[u8]>) -> Result<i64, ErrorCode> {
+        let bytes = match (self.offset, value) {
+            (None, None) => return Ok(0),
+            (None, Some(value)) => value.try_into().or(Err(ErrorCode::InvalidArgument))?,
+            (Some(offset), value) => {
+                let bytes = value.and_then(|value| value.get(offset as usize..)?.first_chunk());
+                *bytes.ok_or(ErrorCode::ConditionFailed)?
+            }
+        };
+        Ok(i64::from_be_bytes(bytes))
+    }
+
+    /// Returns the new value.
+    pub fn apply_increments(
+        &self,
+        value: Option<&[u8]>,
+        increments: &[Increment],
+    ) -> Result<Vec<u8>, ErrorCode> {
+        let sum = increments.iter().try_fold(self.read_integer(value)?, |integer, increment| {
+            let sum = integer.checked_add(increment.delta);
+            sum.filter(|sum| get_bounds(increment).contains(sum)).ok_or(ErrorCode::ConditionFailed)
+        })?;
+        let mut value = value.map_or(vec![0; 8], <[u8]>::to_vec);
+        value[self.offset.unwrap_or(0) as usize..][..8].copy_from_slice(&sum.to_be_bytes());
+        Ok(value)
+    }
 }
 
 pub fn get_bounds(increment: &Increment) -> RangeInclusive<i64> {
     increment.minimum.unwrap_or(i64::MIN)..=increment.maximum.unwrap_or(i64::MAX)
 }
 
-pub fn apply_increments(value: Option<&[u8]>, increments: &[Increment]) -> Result<i64, ErrorCode> {
-    increments.iter().try_fold(parse_counter(value)?, |value, increment| {
-        let sum = value.checked_add(increment.delta);
-        sum.filter(|sum| get_bounds(increment).contains(sum)).ok_or(ErrorCode::ConditionFailed)
-    })
+pub fn list_increments(operation: &Operation) -> Vec<(CounterId, Increment)> {
+    match &operation.kind {
+        Some(Kind::Increment(xalog_proto::Increment { key, delta, minimum, maximum })) => {
+            let increment = Increment { offset: 0, delta: *delta, minimum: *minimum, maximum: *maximum };
+            vec![(CounterId { key: key.clone(), offset: None }, increment)]
+        }
+        Some(Kind::Update(update)) => {
+            Vec::from_iter(update.fields.iter().filter_map(|field| match field.kind {
+                Some(field_operation::Kind::Add(add)) => {
+                    Some((CounterId { key: update.key.clone(), offset: Some(add.offset) }, add))
+                }
+                _ => None,
+            }))
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Such an operation is refused before it takes a lock.
+pub fn has_empty_bounds(operation: &Operation) -> bool {
+    list_increments(operation).iter().any(|(_, increment)| get_bounds(increment).is_empty())
 }
 
 /// The values to which all of `increments` can be applied.
@@ -74,37 +129,48 @@ impl HeldCounter {
 }
 
 impl Model {
-    /// Returns `None` if the value of `key` at `step` is not a counter.
-    fn find_counter(&self, key: &[u8], step: Step, is_holder: impl Fn(usize) -> bool) -> Option<HeldCounter> {
-        let value = parse_counter(self.rows.get_value_at(key, step).as_deref()).ok()?;
+    /// Returns `None` if the value at `step` lacks that integer.
+    fn find_counter(
+        &self,
+        id: &CounterId,
+        step: Step,
+        is_holder: impl Fn(usize) -> bool,
+    ) -> Option<HeldCounter> {
+        let value = id.read_integer(self.rows.get_value_at(&id.key, step).as_deref()).ok()?;
         let holders = self.branches.iter().enumerate().filter_map(|(index, branch)| {
-            Some((index, branch.work.changes.increments.get(key).filter(|_| is_holder(index))?.clone()))
+            Some((index, branch.work.changes.increments.get(id).filter(|_| is_holder(index))?.clone()))
         });
         Some(HeldCounter { value, holders: holders.collect() })
     }
 
-    fn find_counter_with_possible_holders(&self, key: &[u8]) -> Option<HeldCounter> {
-        self.find_counter(key, self.step, |index| self.branches[index].get_phase().holds_locks())
+    fn find_counter_with_possible_holders(&self, id: &CounterId) -> Option<HeldCounter> {
+        self.find_counter(id, self.step, |index| self.branches[index].get_phase().holds_locks())
     }
 
     fn is_certain_holder(&self, branch_index: usize) -> bool {
         self.branches[branch_index].get_phase().holds_locks() && !self.may_be_aborted(branch_index)
     }
 
-    /// The lowest and the highest outcome of the undecided increments of `key`, if it has any.
-    pub fn get_counter_outcomes(&self, key: &[u8]) -> Option<(i64, i64)> {
-        let counter =
-            self.find_counter_with_possible_holders(key).filter(|counter| !counter.holders.is_empty())?;
-        let outcomes = counter.compute_outcomes(None);
-        i64::try_from(*outcomes.first()?).ok().zip(i64::try_from(*outcomes.last()?).ok())
+    /// Each counter with undecided increments, with their lowest and their highest outcome.
+    pub fn list_counter_outcomes(&self) -> Vec<(CounterId, i64, i64)> {
+        let holders = self.branches.iter().filter(|branch| branch.get_phase().holds_locks());
+        let ids = BTreeSet::from_iter(holders.flat_map(|branch| branch.work.changes.increments.keys()));
+        Vec::from_iter(ids.into_iter().filter_map(|id| {
+            let outcomes = self.find_counter_with_possible_holders(id)?.compute_outcomes(None);
+            Some((
+                id.clone(),
+                i64::try_from(*outcomes.first()?).ok()?,
+                i64::try_from(*outcomes.last()?).ok()?,
+            ))
+        }))
     }
 
     /// Fails unless the branch may hold its increments beside the other holders'.
     pub(super) fn check_reservations(&self, branch_index: usize) -> Result<()> {
-        for key in self.branches[branch_index].work.changes.increments.keys() {
+        for id in self.branches[branch_index].work.changes.increments.keys() {
             let counter = self
-                .find_counter(key, self.step, |index| index == branch_index || self.is_certain_holder(index))
-                .with_context(|| format!("the value of key {key:?} is not a counter"))?;
+                .find_counter(id, self.step, |index| index == branch_index || self.is_certain_holder(index))
+                .with_context(|| format!("the committed value lacks {id:?}"))?;
             ensure!(counter.can_all_commit(), "an outcome violates a holder's bounds: {counter:?}");
         }
         Ok(())
@@ -115,11 +181,10 @@ impl Model {
     pub(super) fn may_wait_for_reservation(&self, call: &Call) -> bool {
         let Some(branch_index) = call.branch_index else { return false };
         let mut counters = BTreeMap::new();
-        for operation in get_operations(&call.request) {
-            let Some(Kind::Increment(increment)) = &operation.kind else { continue };
-            let find_counter = || self.find_counter_with_possible_holders(&increment.key);
-            let Some(counter) = counters.entry(&increment.key).or_insert_with(find_counter) else { continue };
-            counter.holders.entry(branch_index).or_default().push(increment.clone());
+        for (id, increment) in get_operations(&call.request).iter().flat_map(list_increments) {
+            let find_counter = |id: &CounterId| self.find_counter_with_possible_holders(id);
+            let Some(counter) = counters.entry(id).or_insert_with_key(find_counter) else { continue };
+            counter.holders.entry(branch_index).or_default().push(increment);
             if !counter.can_all_commit()
                 && !counter.is_unsatisfiable(branch_index, &counter.holders[&branch_index])
             {
@@ -134,6 +199,7 @@ impl Model {
         &self,
         call: &Call,
         step: Step,
+        id: &CounterId,
         increments: &[Increment],
     ) -> bool {
         let was_holder = |index: usize| match self.branches[index].list_phases_since(step).next() {
@@ -142,7 +208,7 @@ impl Model {
             _ => false,
         };
         let branch_index = call.branch_index.expect("only a branch increments");
-        self.find_counter(&increments[0].key, step, was_holder)
+        self.find_counter(id, step, was_holder)
             .is_some_and(|counter| !counter.is_unsatisfiable(branch_index, increments))
     }
 }

@@ -23,9 +23,7 @@ impl Branch {
     fn has_undecided_write(&self, steps: [Step; 2], range: &Lock) -> bool {
         let is_prepared =
             |step| self.list_phases_since(step).next().is_some_and(|(_, phase)| phase == Phase::Prepared);
-        let Changes { writes, increments } = &self.work.changes;
-        steps.into_iter().all(is_prepared)
-            && writes.keys().chain(increments.keys()).any(|key| range.contains_key(key))
+        steps.into_iter().all(is_prepared) && self.work.changes.list_keys().any(|key| range.contains_key(key))
     }
 
     /// The commit of a sibling may have expired only if a retention period has passed since the vote.

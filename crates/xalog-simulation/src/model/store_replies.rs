@@ -11,7 +11,7 @@ use xalog_proto::{
 use super::{
     Call, Fact, Model, Phase,
     locks::Lock,
-    rows::{Changes, Evaluation},
+    rows::{Changes, Evaluation, Failure},
 };
 
 impl Model {
@@ -20,6 +20,21 @@ impl Model {
             (Request::Read(request), Response::Read(response)) => self.check_read(call, request, response),
             (Request::Read(_), Response::Error(error)) if error.code() == ErrorCode::LockConflict => {
                 ensure!(call.is_contended, "no other request or branch held a conflicting lock");
+                Ok(())
+            }
+            (Request::Read(request), Response::Error(error))
+                if error.code() == ErrorCode::ConditionFailed =>
+            {
+                let failure = Failure::from_error(error, &request.operations)?;
+                let observed_commits = (call.start_step..=self.step).find_map(|step| {
+                    let mut evaluation =
+                        Evaluation::new(&self.rows, call.start_step, step, Changes::default());
+                    evaluation
+                        .explains_failure(&request.operations, failure)
+                        .then_some(evaluation.observed_commits)
+                });
+                self.revealed_facts
+                    .extend(observed_commits.context("that operation is not the first to fail")?);
                 Ok(())
             }
             (Request::Recover(_), Response::Recover(response)) => self.check_listing(call, response),

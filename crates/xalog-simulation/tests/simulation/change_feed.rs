@@ -15,6 +15,7 @@ use xalog_proto::{
 use xalog_simulation::{
     DATA_DIRECTORY, Topology,
     feed_consumer::{RowCopy, open_feed},
+    requests::{build_field_add, build_update},
 };
 
 use crate::group::run_campaign;
@@ -267,6 +268,23 @@ async fn branches_that_a_snapshot_shows_are_not_repeated_six_hours_later() {
     let [commit] = &store.check_feed(copy).await[..] else { panic!("only one branch was hidden") };
     assert_eq!(commit.xid, build_xid("hidden"));
     assert!(commit.position.parse::<FeedPosition>().unwrap().branches.0.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_commits_of_a_row_have_the_fields_of_the_branches_that_a_snapshot_shows() {
+    let store = Store::create(UNLIMITED, 0);
+    let add_to_field =
+        |offset, delta| vec![build_update(b"row", vec![build_field_add(offset, delta, None, None)])];
+    store.execute("load", vec![put("row", [7; 21])], Completion::Commit).await;
+    store.prepare_shown_branch("shown", [add_to_field(1, 1_000), add_to_field(9, -3)].concat()).await;
+    store.execute("hidden", add_to_field(9, 1 << 40), Completion::Prepare).await;
+    let copy = store.load_snapshot().await;
+    store.execute("later", add_to_field(1, 1), Completion::Commit).await;
+    store.commit("hidden").await;
+    assert_eq!(store.check_feed(copy.clone()).await.len(), 2);
+    store.commit("shown").await;
+    store.execute("last", add_to_field(9, 1), Completion::Commit).await;
+    assert_eq!(store.check_feed(copy).await.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Real threads commit increments of one counter under different branch shards. No await separates the steps
+//! Real threads commit increments of one counter, and adds to fields of one row, under different branch shards. No await separates the steps
 //! of such a commit, so the deterministic scheduler cannot interleave them.
 
 use std::{path::Path, sync::Arc};
@@ -8,19 +8,21 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::sync::{RwLock, Semaphore, watch};
 use xalog_engine::{Engine, Environment, RecoveryProgress};
 use xalog_proto::{Completion, ErrorCode, Request, Response, Xid};
-use xalog_simulation::{DATA_DIRECTORY, World, model::parse_counter, requests::*};
+use xalog_simulation::{DATA_DIRECTORY, World, requests::*};
 
 use crate::script::get_seed_count;
 
 const CLIENT_COUNT: u8 = 16;
 const COMMITS_PER_PROCESS: u32 = 1500;
 const COUNTER_KEY: &[u8] = b"counter";
+const ROW_KEY: &[u8] = b"row";
+const FIELD_COUNT: u32 = 2;
 const MAX_ABSOLUTE_VALUE: i64 = 100;
 /// Of the branch that stays in doubt during the first processes.
 const STALLED_DELTA: i64 = -5;
 const STALLED_PROCESS_COUNT: u8 = 4;
 
-/// Each transaction adds its delta to the counter, and to a key that only its client writes.
+/// Each transaction adds its delta to the counter, to its client's field of the row, and to a key that only its client writes.
 struct Client {
     index: u8,
     random: SmallRng,
@@ -54,6 +56,10 @@ impl Client {
         let mut operations = vec![
             build_add(&[self.index], delta, None),
             build_increment(COUNTER_KEY, delta, Some(-MAX_ABSOLUTE_VALUE), Some(MAX_ABSOLUTE_VALUE)),
+            build_update(
+                ROW_KEY,
+                vec![build_field_add(8 * (u32::from(self.index) % FIELD_COUNT), delta, None, None)],
+            ),
         ];
         operations.extend(self.random.random_bool(0.05).then(|| build_get(COUNTER_KEY, false)));
         let completion = if self.random.random() { Completion::Prepare } else { Completion::Commit };
@@ -72,7 +78,10 @@ impl Client {
     async fn check_recovery(&mut self, engine: &Engine) -> Result<()> {
         let response = send_request(engine, build_read(vec![build_get(&[self.index], false)])).await?;
         let Some(Response::Read(response)) = response else { bail!("a lock has no owner") };
-        let sum = parse_counter(response.results[0].value.as_deref()).unwrap();
+        let sum = response.results[0]
+            .value
+            .as_deref()
+            .map_or(0, |bytes| i64::from_be_bytes(bytes.try_into().unwrap()));
         let expected_sums =
             [0, std::mem::take(&mut self.pending_delta)].map(|delta| self.acknowledged_sum + delta);
         ensure!(
@@ -89,6 +98,8 @@ impl Client {
 async fn check_counter(engine: &Engine, clients: &mut [Client], process_index: u8) -> Result<()> {
     let (stalled_xid, is_stalled) = (build_xid(b"stalled"), process_index < STALLED_PROCESS_COUNT);
     if process_index == 0 {
+        let put = build_put(ROW_KEY, &[0; 8 * FIELD_COUNT as usize]);
+        send_request(engine, build_execute(build_xid(b"row"), vec![put], Completion::Commit)).await?;
         let increment = build_increment(COUNTER_KEY, STALLED_DELTA, Some(-MAX_ABSOLUTE_VALUE), None);
         send_request(engine, build_execute(stalled_xid.clone(), vec![increment], Completion::Prepare))
             .await?;
@@ -101,10 +112,16 @@ async fn check_counter(engine: &Engine, clients: &mut [Client], process_index: u
         send_request(engine, build_decision(xid, true, None)).await?;
     }
     let mut sum = if is_stalled { 0 } else { STALLED_DELTA };
+    let mut field_sums = [0; FIELD_COUNT as usize];
     for client in clients {
         client.check_recovery(engine).await?;
         sum += client.acknowledged_sum;
+        field_sums[usize::from(client.index) % FIELD_COUNT as usize] += client.acknowledged_sum;
     }
+    let response = send_request(engine, build_read(vec![build_get(ROW_KEY, false)])).await?;
+    let Some(Response::Read(response)) = response else { bail!("a lock has no owner") };
+    let (row, expected_row) = (&response.results[0].value, field_sums.map(i64::to_be_bytes).concat());
+    ensure!(row.as_ref() == Some(&expected_row), "the row is {row:?}, but its fields must be {field_sums:?}");
     // A held counter cannot be read, but these two answers determine its value and its reservation.
     let lowest = sum + i64::from(is_stalled) * STALLED_DELTA;
     for excess in [0, 1] {

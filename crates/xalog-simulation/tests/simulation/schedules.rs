@@ -22,7 +22,7 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
     let required_paths: [(_, &[_]); 10] = [
         ("log", &["relocated prepares", "prepares with two copies", "dropped tombstones", "dropped decisions", "torn tails"]),
         ("log", &["live lists of head segments", "dropped live lists"]),
-        ("engine", &["checkpoints", "index sweeps", "cleaner lookups", "cleaned segments", "lock waits", "escrow waits", "rebuilds", "index repairs"]),
+        ("engine", &["checkpoints", "index sweeps", "cleaner lookups", "cleaned segments", "lock waits", "escrow waits", "whole-row conflicts", "rebuilds", "index repairs"]),
         ("process", &["stopped during recovery", "with a full disk"]),
         ("crash", &["power loss", "process only"]),
         ("crash in", &[

@@ -68,6 +68,9 @@ fn format_json_key(dumped: &DumpedKey<'_>) -> Value {
         bytes.inspect(|bytes| insert_json_bytes(&mut object, name, bytes));
     }
     dumped.version.inspect(|version| object["version"] = json!(version));
+    if let Some(field) = dumped.field {
+        (object["offset"], object["length"]) = (field.offset.into(), field.length.into());
+    }
     if let Some(increment) = dumped.increment {
         // As text, because a sum of deltas may exceed the integers of JSON readers.
         object["delta"] = increment.delta.to_string().into();
@@ -134,6 +137,9 @@ fn write_text_record(output: &mut impl Write, record: &DumpedRecord<'_>) -> io::
             )?,
             Some(value) => write!(output, " = {}", escape_bytes(value))?,
             None => {}
+        }
+        if let Some(field) = dumped.field {
+            write!(output, " bytes {}..{}", field.offset, field.get_end())?;
         }
         if let Some(increment) = dumped.increment {
             write!(output, " by {}", increment.delta)?;

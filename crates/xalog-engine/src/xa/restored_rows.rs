@@ -1,0 +1,103 @@
+//! Reads the rows whose fields a branch has added to before a restart or a promotion, so that it can commit.
+//!
+//! Recovery restores only the locks and reservations. It would otherwise wait for a cold read of each row, at a time at
+//! which no other member can repair a damaged one.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tokio::time::sleep;
+use xalog_index::{Entry, Key};
+use xalog_proto::ErrorCode;
+
+use crate::{
+    format::{keys::describe_key, records::ReplacedValue},
+    locks::escrow::{CommittedRow, SharedRow},
+    node::Node,
+    reads::ReadPriority,
+    request_error::RequestError,
+    state::{branches::PreparedBranch, values::get_value_length},
+    tuning::{RESTORED_ROW_READ_COUNT, RESTORED_ROW_RETRY_INTERVAL},
+};
+
+pub struct UnloadedRow {
+    key: Key,
+    /// As of the vote.
+    value_length: u32,
+    row: SharedRow,
+}
+
+pub fn list_unloaded_rows(branch: &PreparedBranch) -> Vec<UnloadedRow> {
+    // A branch that has started in this process has read its rows.
+    if branch.start_time.is_some() {
+        return Vec::new();
+    }
+    let rows = branch.vote.list_merged_rows().zip(&branch.escrow_rows);
+    rows.filter(|(_, row)| row.lock().get_committed().is_none())
+        .map(|((locked, value_length), row)| UnloadedRow {
+            key: locked.key.clone(),
+            value_length,
+            row: row.clone(),
+        })
+        .collect()
+}
+
+impl Node {
+    /// An error leaves the branch prepared, and its commit can be repeated.
+    pub(super) async fn load_restored_rows(
+        self: &Arc<Self>,
+        rows: Vec<UnloadedRow>,
+    ) -> Result<(), RequestError> {
+        let result = try_join_all(rows.into_iter().map(|row| self.load_restored_row(row))).await;
+        result.map(drop).map_err(|refusal| match refusal.error.code() {
+            // No decision is refused as overloaded.
+            ErrorCode::Overloaded => RequestError::new(ErrorCode::Unavailable, refusal.error.message),
+            _ => refusal,
+        })
+    }
+
+    async fn load_restored_row(self: &Arc<Self>, unloaded: UnloadedRow) -> Result<(), RequestError> {
+        let UnloadedRow { key, value_length, row } = unloaded;
+        let lookup_key = key.clone();
+        let look_up = move |node: &Self, mode| Ok(node.state.index.get(&lookup_key, mode)?);
+        let entry = self.run_read(&mut ReadPriority::Decision, look_up).await?;
+        let value = match entry.filter(|entry| get_value_length(*entry) == value_length as usize) {
+            Some(entry) => self.read_value_unless_lost(&key, entry).await?,
+            None => None,
+        };
+        let version = entry.map_or(0, |entry| entry.version);
+        let location = entry.and_then(|entry| ReplacedValue::from_value(entry.value));
+        let mut row = row.lock();
+        let is_loaded = row.get_committed().is_some()
+            || (value.is_some() && row.load_committed(CommittedRow { value, version, location }));
+        if !is_loaded {
+            let key = describe_key(&key);
+            tracing::error!(%key, "a row that prepared branches add to is damaged, and their commits keep it damaged");
+            assert!(
+                row.load_committed(CommittedRow { value: None, version, location }),
+                "it has no value to check"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns `None` once no read and no repair has found an intact copy.
+    async fn read_value_unless_lost(
+        self: &Arc<Self>,
+        key: &Key,
+        entry: Entry,
+    ) -> Result<Option<Vec<u8>>, RequestError> {
+        for attempt in 0..RESTORED_ROW_READ_COUNT {
+            if attempt > 0 {
+                sleep(RESTORED_ROW_RETRY_INTERVAL).await;
+            }
+            let key = key.clone();
+            let read = move |node: &Self, mode| node.get_value_reader().read_value(&key, entry, mode);
+            match self.run_read(&mut ReadPriority::Decision, read).await {
+                Err(refusal) if refusal.error.code() == ErrorCode::DataCorrupted => {}
+                result => return result,
+            }
+        }
+        Ok(None)
+    }
+}

@@ -92,7 +92,7 @@ async fn confirm_leadership(source: &dyn HistorySource) -> Result<Option<u64>, S
         Ok(Response::Error(error)) => Err(StreamError::Refused(error.into())),
         Ok(_) => {
             // A reply can precede the leader's own sync.
-            let sequence = engine.get_log().get_committed_sequence();
+            let sequence = engine.get_log().get_durable_sequence();
             engine.wait_until_durable(sequence).await.map(|()| Some(sequence)).or(Err(StreamError::NoLeader))
         }
         Err(_) => Err(StreamError::NoLeader),

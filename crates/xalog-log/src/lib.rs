@@ -1,4 +1,5 @@
-//! A segmented, checksummed log with group commit. `docs/log-format.md` describes the bytes.
+//! A segmented, checksummed log with group commit. `docs/log-format.md` describes the bytes, and the
+//! module `pipeline` the path of a record from its append to its commit.
 
 pub mod batch;
 mod checksum_seed;
@@ -11,13 +12,14 @@ pub mod format;
 mod free_space;
 mod hard_links;
 mod head_allocation;
+mod head_file;
 mod history;
-mod inline_sync;
 mod large_payload;
 mod log;
 mod manifest;
 pub mod metadata_file;
 mod pin;
+mod pipeline;
 mod queue;
 mod reader;
 mod record;
@@ -29,14 +31,15 @@ mod sealed_writer;
 mod segment;
 mod segment_lengths;
 mod segment_scan;
-mod sending;
 mod sequence_waiter;
 mod statistics;
 mod synced_position;
 mod timeline;
+mod timers;
 mod tuning;
 mod unbound_values;
 mod wait_analysis;
+mod waiting;
 mod writer;
 
 pub use checksum_seed::ChecksumSeed;
@@ -71,6 +74,6 @@ pub use sequence_waiter::SequenceWaiter;
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
 pub use synced_position::{SYNCED_POSITION_FILE_NAME, SyncedPosition, read_synced_position};
 pub use timeline::{Cut, PointOrigin, STALE_PROPERTY, SiblingState, StoreRun, Timeline, Timelines};
+pub use timers::compute_segment_size;
 pub use tuning::SPARE_SEGMENT_COUNT;
 pub use wait_analysis::CommitWait;
-pub use writer::compute_segment_size;

@@ -1,7 +1,6 @@
-//! The writable log: the interface of appenders. `writer` holds the threads behind it.
+//! The writable log: the interface of appenders. [`crate::pipeline`] describes what is behind it.
 
 use std::{
-    collections::VecDeque,
     ops::Deref,
     sync::{
         Arc, OnceLock,
@@ -11,31 +10,28 @@ use std::{
 };
 
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
-use tokio::{
-    sync::{Notify, watch},
-    time::{Instant, timeout},
-};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 use xalog_platform::prefetch::prefetch_for_write;
 
 use crate::{
-    batch::{BLOCK_SIZE, BatchBuilder},
+    batch::BLOCK_SIZE,
     directory::LogDirectory,
     epoch_rounds::EpochRounds,
     error::LogError,
     large_payload::LargePayload,
     manifest::{Incarnation, StoreId},
+    pipeline::{Sender, WriterState},
     queue::{Appended, BatchQueue, SyncMode},
     record::RecordBuffer,
     recovery::LogEnd,
-    replication::{LogTip, Replication, UnconfirmedBatches},
+    replication::Replication,
     segment::{Location, LogPosition, SegmentId},
-    sending::UnsyncedBatch,
     sequence_waiter::SequenceWaiter,
     statistics::LogStatistics,
-    tuning::{INITIAL_SEGMENT_SIZE, MAX_SYNC_DELAY, PENDING_BYTES_STEP},
+    tuning::{INITIAL_SEGMENT_SIZE, PENDING_BYTES_STEP},
     wait_analysis::DiskHistory,
-    writer::{self, HeadFile},
+    writer,
 };
 
 pub const MIN_SEGMENT_SIZE: u64 = 4 * BLOCK_SIZE as u64;
@@ -63,52 +59,12 @@ impl Default for LogOptions {
     }
 }
 
-pub(crate) struct WriterState {
-    pub queue: BatchQueue,
-    pub pending_bytes: u64,
-    /// The writer thread is waiting for a signal.
-    pub is_writer_idle: bool,
-    /// The writer thread or a waiter has taken the head file. Only one may.
-    pub is_writing: bool,
-    /// A thread has taken a batch from the queue, and not yet added it to `unsynced_batches`. Only one may.
-    pub is_sending: bool,
-    /// A follower had to confirm the last batch.
-    pub needs_followers: bool,
-    /// A batch that a waiter has taken and left to the writer thread, with its last sequence number.
-    pub handed_batch: Option<(BatchBuilder, u64)>,
-    /// An inline write failed, so nothing more may be written.
-    pub has_failed: bool,
-    /// The file of the last batch, while nobody is writing.
-    pub head: Option<HeadFile>,
-    /// Its segment and length.
-    pub head_extent: (SegmentId, u64),
-    pub last_sync_latency: Duration,
-    /// No inline sync starts earlier.
-    pub next_sync_time: Instant,
-    /// The batch that is being sent, with its start.
-    pub sending_batch: Option<(Location, Arc<Vec<u8>>)>,
-    /// Consecutive batches of one segment, which have been sent. The first ones may be being written.
-    pub unsynced_batches: VecDeque<UnsyncedBatch>,
-    /// Always empty without a replicator.
-    pub unconfirmed: UnconfirmedBatches,
-    /// Bytes written per second, lately.
-    pub write_rate: u64,
-    /// The last batch has records, so no later header records its sync yet.
-    pub needs_marker: bool,
-    /// The end of the last synced batch.
-    pub synced_end: Location,
-    pub tip: Option<LogTip>,
-    pub statistics: LogStatistics,
-}
-
 pub(crate) struct LogState {
     pub directory: Arc<LogDirectory>,
     pub incarnation: u64,
     /// Padded, so that an append does not evict the fields that every request reads.
     pub state: CachePadded<Mutex<WriterState>>,
     pub durable: CachePadded<SequenceWaiter>,
-    /// Never below `durable`; see [`Log::get_committed_sequence`].
-    pub committed: CachePadded<SequenceWaiter>,
     pub pending_bytes: CachePadded<AtomicU64>,
     pub replication: OnceLock<Replication>,
     pub epoch_rounds: Arc<EpochRounds>,
@@ -132,6 +88,7 @@ pub(crate) struct LogState {
     /// A batch is left for a waiter to write.
     pub waiter_signal: Notify,
     pub allocator_signal: Notify,
+    pub deferral_signal: Notify,
     /// Each background task holds a receiver, so `closed` reports that all have ended.
     pub running_tasks: watch::Sender<()>,
 }
@@ -146,28 +103,8 @@ impl LogState {
         self.is_closing.load(Ordering::Acquire)
     }
 
-    /// Makes the records up to `sequence` due, and wakes the writer thread if it has to write a batch.
-    pub fn request_sync(&self, mut state: MutexGuard<'_, WriterState>, sequence: u64) {
-        state.queue.due_sequence = sequence.clamp(state.queue.due_sequence, state.queue.position.sequence);
-        let wakes_writer = state.is_writer_idle
-            && state.queue.has_due_batch()
-            && state.can_begin_write()
-            && !self.is_left_to_waiters(&state);
-        state.is_writer_idle &= !wakes_writer;
-        drop(state);
-        if wakes_writer {
-            self.writer_signal.notify_one();
-        }
-    }
-
-    pub fn advance_durable_sequence(&self, sequence: u64) {
-        self.committed.advance_to(sequence);
-        self.durable.advance_to(sequence);
-    }
-
     /// Fails every pending and later wait with the first `error`, and stops the threads.
     pub fn fail_with(&self, error: LogError) {
-        self.committed.fail_with(error.clone());
         self.durable.fail_with(error.clone());
         self.epoch_rounds.confirmed.fail_with(error);
         self.begin_closing();
@@ -177,6 +114,7 @@ impl LogState {
         self.is_closing.store(true, Ordering::Release);
         self.writer_signal.notify_one();
         self.allocator_signal.notify_one();
+        self.deferral_signal.notify_one();
     }
 }
 
@@ -211,36 +149,16 @@ impl Log {
                 result => result?,
             }
         }
-        let segment_length = get_segment_length(&directory, end.next_batch.segment, min_segment_size);
-        let queue = BatchQueue::new(directory.identity.salt, end.position, end.next_batch, segment_length);
+        let get_length = |segment| get_segment_length(&directory, segment, min_segment_size);
+        let segment_length = get_length(end.next_batch.segment);
+        let mut queue =
+            BatchQueue::new(directory.identity.salt, end.position, end.next_batch, segment_length);
+        let tip = writer::write_first_marker(&directory, incarnation, &mut queue, get_length)?;
         let shared = Arc::new(LogState {
             directory,
             incarnation,
-            state: Mutex::new(WriterState {
-                queue,
-                pending_bytes: 0,
-                is_writer_idle: false,
-                is_writing: false,
-                is_sending: false,
-                needs_followers: false,
-                handed_batch: None,
-                has_failed: false,
-                head: None,
-                head_extent: (end.next_batch.segment, 0),
-                last_sync_latency: Duration::ZERO,
-                next_sync_time: Instant::now(),
-                sending_batch: None,
-                unsynced_batches: VecDeque::new(),
-                unconfirmed: UnconfirmedBatches::default(),
-                write_rate: 0,
-                needs_marker: false,
-                synced_end: end.next_batch,
-                tip: None,
-                statistics: LogStatistics::default(),
-            })
-            .into(),
+            state: Mutex::new(WriterState::new(queue, tip, end.next_batch)).into(),
             durable: SequenceWaiter::new(end.position.sequence).into(),
-            committed: SequenceWaiter::new(end.position.sequence).into(),
             pending_bytes: CachePadded::default(),
             replication: OnceLock::new(),
             epoch_rounds: Arc::default(),
@@ -258,9 +176,9 @@ impl Log {
             writer_signal: Notify::new(),
             waiter_signal: Notify::new(),
             allocator_signal: Notify::new(),
+            deferral_signal: Notify::new(),
             running_tasks: watch::Sender::new(()),
         });
-        writer::write_first_marker(&shared)?;
         shared
             .directory
             .add_incarnation(Incarnation { id: incarnation, first_sequence: end.position.sequence + 1 });
@@ -290,6 +208,9 @@ impl Log {
         if state.pending_bytes / PENDING_BYTES_STEP != coarse_bytes {
             shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         }
+        if sync_mode == SyncMode::Deferred && state.queue.record_deferral(appended.sequence) {
+            shared.deferral_signal.notify_one();
+        }
         // A full batch is due even if all of its records are deferred.
         shared.request_sync(state, if sync_mode == SyncMode::Immediate { appended.sequence } else { 0 });
         appended
@@ -305,36 +226,24 @@ impl Log {
         self.0.state.lock().queue.due_sequence
     }
 
-    /// The last record that is both committed and synced in this directory. Whatever reads or describes this
-    /// directory's files must use it.
+    /// The last record that a write quorum has synced, including this directory. Clients may know of every record up
+    /// to it.
     pub fn get_durable_sequence(&self) -> u64 {
         self.0.durable.get_sequence()
     }
 
-    /// The last record that a write quorum has synced, including this directory. Clients may know of every record up
-    /// to it.
-    pub fn get_committed_sequence(&self) -> u64 {
-        self.0.committed.get_sequence()
-    }
-
     /// Fails if the log closes or a write or sync fails first. A failure is final.
     pub async fn wait_until_durable(&self, sequence: u64) -> Result<(), LogError> {
-        self.0.sync_until_reached(&self.0.durable, sequence).await
+        self.0.sync_until_durable(sequence).await
     }
 
-    /// Fails like [`Self::wait_until_durable`]. A deferred wait first gives another sync `MAX_SYNC_DELAY` to cover
-    /// `sequence`.
-    pub async fn wait_until_committed(&self, sequence: u64, sync_mode: SyncMode) -> Result<(), LogError> {
-        if sync_mode == SyncMode::Deferred
-            && let Ok(result) = timeout(MAX_SYNC_DELAY, self.0.committed.wait_for(sequence)).await
-        {
-            return result;
-        }
-        self.0.sync_until_reached(&self.0.committed, sequence).await
+    /// [`Self::wait_until_durable`] without starting a sync. A record of [`SyncMode::Deferred`] gets one by itself.
+    pub async fn wait_for_deferred_sync(&self, sequence: u64) -> Result<(), LogError> {
+        self.0.durable.wait_for(sequence).await
     }
 
     /// Makes the records up to `sequence` due without waiting for them. The caller must wait for one of them.
-    pub fn request_commit(&self, sequence: u64) {
+    pub fn request_sync(&self, sequence: u64) {
         self.0.request_sync(self.0.state.lock(), sequence);
         self.0.try_send_ahead();
     }
@@ -395,7 +304,10 @@ impl Log {
     pub fn read_unsynced(&self, location: Location, length: usize) -> Option<Vec<u8>> {
         let state = self.0.state.lock();
         let queued = state.queue.list_batches().map(|batch| (batch.start, batch.get_bytes()));
-        let sending = state.sending_batch.iter().map(|(start, bytes)| (*start, &bytes[..]));
+        let sending = match &state.sender {
+            Sender::Offering(start, bytes) => Some((*start, &bytes[..])),
+            Sender::Idle | Sender::Preparing => None,
+        };
         let sent = state.unsynced_batches.iter().map(|batch| (batch.tip.last_batch, &batch.bytes[..]));
         let mut batches = queued.chain(sending).chain(sent);
         batches.find_map(|(start, bytes)| {

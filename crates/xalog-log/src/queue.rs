@@ -2,6 +2,8 @@
 
 use std::{collections::VecDeque, mem};
 
+use tokio::time::Instant;
+
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder, copy},
     large_payload::LargePayload,
@@ -22,7 +24,8 @@ pub struct Appended {
 pub enum SyncMode {
     #[default]
     Immediate,
-    /// With that of the next immediate record, or at the first [`crate::Log::wait_until_durable`] that covers it.
+    /// With that of the next immediate record, at the first [`crate::Log::wait_until_durable`] that covers it, or after
+    /// `MAX_SYNC_DELAY`.
     Deferred,
 }
 
@@ -30,6 +33,13 @@ impl SyncMode {
     pub fn from_flag(defers_sync: bool) -> Self {
         if defers_sync { Self::Deferred } else { Self::Immediate }
     }
+}
+
+/// The first deferred record of a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Deferral {
+    pub sequence: u64,
+    pub time: Instant,
 }
 
 pub(crate) struct BatchQueue {
@@ -42,6 +52,8 @@ pub(crate) struct BatchQueue {
     pub position: LogPosition,
     /// The records after this one are deferred, and nothing waits for them.
     pub due_sequence: u64,
+    /// `None` while the deferral timer waits for a signal.
+    pub last_deferral: Option<Deferral>,
     /// The buffer of the last batch written.
     pub spare_buffer: Vec<u8>,
 }
@@ -55,6 +67,7 @@ impl BatchQueue {
             segment_length,
             position,
             due_sequence: position.sequence,
+            last_deferral: None,
             spare_buffer: Vec::new(),
         }
     }
@@ -78,7 +91,21 @@ impl BatchQueue {
 
     /// False if the queue is empty, or is one open batch of deferred records.
     pub fn has_due_batch(&self) -> bool {
-        !self.closed_batches.is_empty() || self.due_sequence >= self.open_batch.first_sequence
+        !self.closed_batches.is_empty() || self.is_in_open_batch(self.due_sequence)
+    }
+
+    pub fn mark_due(&mut self, sequence: u64) {
+        self.due_sequence = sequence.clamp(self.due_sequence, self.position.sequence);
+    }
+
+    pub fn is_in_open_batch(&self, sequence: u64) -> bool {
+        sequence >= self.open_batch.first_sequence
+    }
+
+    /// Returns whether the deferral timer needs a signal.
+    pub fn record_deferral(&mut self, sequence: u64) -> bool {
+        self.last_deferral.is_none_or(|deferral| !self.is_in_open_batch(deferral.sequence))
+            && self.last_deferral.replace(Deferral { sequence, time: Instant::now() }).is_none()
     }
 
     pub fn count_unused_segment_bytes(&self) -> usize {
@@ -145,6 +172,11 @@ impl BatchQueue {
             mem::take(&mut self.spare_buffer),
         );
         self.closed_batches.push_back(mem::replace(&mut self.open_batch, next_batch));
+    }
+
+    /// Undoes [`Self::pop_batch`], but leaves the batch closed.
+    pub fn restore_batch(&mut self, batch: BatchBuilder) {
+        self.closed_batches.push_front(batch);
     }
 
     /// Returns the oldest batch and the last sequence number that its sync makes durable.

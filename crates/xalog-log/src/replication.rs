@@ -196,14 +196,9 @@ impl Log {
         let shared = &*self.0;
         let durable_sequence = shared.state.lock().unconfirmed.remove_through(tip);
         if let Some(sequence) = durable_sequence {
-            shared.advance_durable_sequence(sequence);
+            shared.durable.advance_to(sequence);
         }
-        let state = shared.state.lock();
-        if shared.can_send_ahead(&state) {
-            shared.send_ahead(state);
-        } else if state.can_begin_write() {
-            shared.hand_over(&state);
-        }
+        shared.hand_over(shared.state.lock());
     }
 
     /// Returns the final tip. The records that are not being written yet never will be.
@@ -226,7 +221,7 @@ impl Log {
 
     /// The last batch that is synced in this directory.
     pub fn get_tip(&self) -> LogTip {
-        self.0.state.lock().get_tip()
+        self.0.state.lock().synced_tip
     }
 
     /// Repairs a synced batch with an intact copy. A failed write or sync fails the log, like any other: the

@@ -17,7 +17,7 @@ pub const MAX_INLINE_SYNC_LATENCY: Duration = Duration::from_millis(10);
 /// Passes through the run queue after the sockets are polled: one to read a request, one to execute it,
 /// and two for a lock waiter that it wakes or a response that needs no sync.
 pub const RUN_QUEUE_PASS_COUNT: usize = 4;
-/// A deferred wait starts its own sync after this time. A log with 1,000 syncs/s reaches it for 1% of the waits.
+/// A deferred record gets its own sync after this time. A log with 1,000 syncs/s reaches it for 1% of them.
 pub const MAX_SYNC_DELAY: Duration = Duration::from_millis(5);
 /// A larger buffer is freed after its batch, so that one large record does not hold memory.
 pub const MAX_REUSED_BUFFER_SIZE: usize = 8 << 20;

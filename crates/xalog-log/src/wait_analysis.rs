@@ -90,9 +90,9 @@ impl Log {
     /// `epoch_round`. The time after both is in neither part, nor is a wait that ended over a thousand batches ago.
     pub fn analyze_wait(&self, sequence: u64, epoch_round: u64, start_time: Instant) -> CommitWait {
         let shared = &*self.0;
-        let commit_time = shared.committed.find_reach_time(sequence).unwrap_or(start_time).max(start_time);
+        let commit_time = shared.durable.find_reach_time(sequence).unwrap_or(start_time).max(start_time);
         let confirmation_time = shared.epoch_rounds.confirmed.find_reach_time(epoch_round);
-        let sync_time = if shared.state.lock().needs_followers {
+        let sync_time = if shared.state.lock().last_sent.needs_followers {
             shared.disk_history.compute_busy_time(sequence, start_time, commit_time)
         } else {
             commit_time - start_time

@@ -183,14 +183,7 @@ impl OpenStore {
         Ok(self.engine.get_log().wait_until_durable(sequence).await?)
     }
 
-    /// A backup must have every acknowledged record, also one that only the followers have synced so far.
-    async fn sync_committed_records(&self) -> Result<()> {
-        let log = self.engine.get_log();
-        Ok(log.wait_until_durable(log.get_committed_sequence()).await?)
-    }
-
     async fn open_lease(self: &Arc<Self>, holder: PinHolder) -> Result<Response> {
-        self.sync_committed_records().await?;
         let (pin, file_set) = self.pin_file_set(holder, None).await?;
         self.confirm_tip(file_set.tip).await?;
         let lease = self.files.environment.scheduler.generate_random();
@@ -240,7 +233,6 @@ impl OpenStore {
     /// The pin keeps every later head segment, so the hold lasts only until the tip is read.
     async fn take_cut(&self, lease: u64) -> Result<Response> {
         let hold = self.with_pin(lease, |pin| pin.commit_hold.take())?;
-        self.sync_committed_records().await?;
         let tip = self.engine.get_log().get_tip();
         let Some(hold_duration) = hold.and_then(|hold| hold.release_requests()) else {
             fail!(Unreachable, "the node resumed commits before the cut; try again, or raise --hold-timeout")

@@ -79,7 +79,7 @@ pub(crate) fn watch_members(
     let Response::GetStoreInfo(info) = response else { return stream::empty().boxed() };
     let (addresses, mut has_old_votes) = (member.watch_voter_addresses(), engine.has_old_votes.subscribe());
     info.has_old_votes = Some(*has_old_votes.borrow_and_update());
-    let synced_position = engine.get_log().get_committed_sequence();
+    let synced_position = engine.get_log().get_durable_sequence();
     let state = (addresses, has_old_votes, info.clone());
     stream::unfold(state, move |(mut addresses, mut has_old_votes, mut info)| async move {
         tokio::select! {

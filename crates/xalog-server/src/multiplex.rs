@@ -297,7 +297,7 @@ impl MultiplexStream {
         let create_response = |response| MultiplexResponse {
             request_id: header.request_id,
             response: Some(response),
-            synced_position: self.held_replies.get_committed_sequence(),
+            synced_position: self.held_replies.get_durable_sequence(),
         };
         // The watch starts before the addresses are read, so it misses no change.
         if header.watches_members {

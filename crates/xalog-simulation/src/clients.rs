@@ -39,7 +39,7 @@ impl Connection<'_, '_> {
         }
         let log = self.process.engine.get_log();
         ensure!(
-            self.due_sequence <= log.get_due_sequence().max(log.get_committed_sequence()),
+            self.due_sequence <= log.get_due_sequence().max(log.get_durable_sequence()),
             "a held reply waits for record {}, whose sync nothing has requested",
             self.due_sequence
         );

@@ -121,7 +121,7 @@ async fn probe_deposed_leader(engine: &Engine) -> Result<()> {
             replies.push(reply);
         }
         let is_sendable = |reply: &&Reply| {
-            reply.durable_at <= engine.get_log().get_committed_sequence()
+            reply.durable_at <= engine.get_log().get_durable_sequence()
                 && engine.is_epoch_confirmed(reply.epoch_round)
         };
         if let Some(reply) = replies.iter().find(is_sendable) {
@@ -131,7 +131,7 @@ async fn probe_deposed_leader(engine: &Engine) -> Result<()> {
             first_sequence = first_sequence.min(engine.request_batch());
         }
         ensure!(
-            engine.get_log().get_committed_sequence() < first_sequence,
+            engine.get_log().get_durable_sequence() < first_sequence,
             "a deposed leader committed a record"
         );
         sleep(Duration::from_millis(15)).await;
@@ -148,8 +148,8 @@ async fn check_deposed_leader(deposed: Leadership, successor: Leadership) -> Res
         get_epoch_counter(epoch)
     );
     let check_history = || {
-        let sequence = deposed.engine.get_log().get_committed_sequence();
-        let is_contained = log.get_manifest().contains_point(epoch, sequence, log.get_committed_sequence());
+        let sequence = deposed.engine.get_log().get_durable_sequence();
+        let is_contained = log.get_manifest().contains_point(epoch, sequence, log.get_durable_sequence());
         ensure!(is_contained, "a new leader lacks the acknowledged record {sequence} of epoch {epoch}");
         Ok(())
     };
@@ -193,7 +193,7 @@ impl World {
                 }
                 run_clients(&process, &mut self.workload, 4, self.random.random()).await?;
                 process.wait_until_durable(engine.request_batch()).await?;
-                group.borrow_mut().acknowledged_sequence = engine.get_log().get_committed_sequence();
+                group.borrow_mut().acknowledged_sequence = engine.get_log().get_durable_sequence();
                 sleep(Duration::from_millis(self.random.random_range(1..100))).await;
             }
         };
@@ -239,7 +239,7 @@ impl World {
                 Err(error) = self.serve_group_clients(&latest, &has_recovered, group) => bail!(error),
             };
             if has_recovered.get() {
-                self.model.acknowledge_replies(latest.engine.get_log().get_committed_sequence());
+                self.model.acknowledge_replies(latest.engine.get_log().get_durable_sequence());
             }
             checks.push(check_deposed_leader(std::mem::replace(&mut latest, successor.clone()), successor));
         }

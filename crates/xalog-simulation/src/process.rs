@@ -153,7 +153,7 @@ impl Process<'_> {
     /// Fails if a client must not receive `reply` yet.
     pub(crate) fn check_sendable(&self, reply: Reply) -> Result<Reply> {
         let Reply { durable_at, epoch_round, .. } = reply;
-        let committed_sequence = self.engine.get_log().get_committed_sequence();
+        let committed_sequence = self.engine.get_log().get_durable_sequence();
         ensure!(
             durable_at <= committed_sequence,
             "a reply that needs record {durable_at} is sent while the committed sequence is {committed_sequence}"

@@ -297,7 +297,7 @@ impl World {
             }
             _ => result,
         };
-        process.model.borrow_mut().acknowledge_replies(process.engine.get_log().get_committed_sequence());
+        process.model.borrow_mut().acknowledge_replies(process.engine.get_log().get_durable_sequence());
         process.print_trace(|| format!("process ends: {:?}", result.as_ref().err()));
         for (point, count) in process.scheduler.get_visit_counts() {
             process.coverage.borrow_mut().add_count("point", point, count);

@@ -40,7 +40,7 @@ impl<Target: Copy + PartialEq> LogWait<Target> {
 pub struct HeldReplies<T> {
     engine: Engine,
     queue: ReplyQueue<T>,
-    /// The last argument of [`xalog_log::Log::request_commit`].
+    /// The last argument of [`xalog_log::Log::request_sync`].
     requested_sequence: u64,
     commit_wait: LogWait<(u64, SyncMode)>,
     round_wait: LogWait<u64>,
@@ -49,7 +49,7 @@ pub struct HeldReplies<T> {
 fn read_progress(engine: &Engine) -> LogProgress {
     let log = engine.get_log();
     LogProgress {
-        committed_sequence: log.get_committed_sequence(),
+        durable_sequence: log.get_durable_sequence(),
         confirmed_round: log.get_epoch_rounds().get_confirmed_round(),
     }
 }
@@ -70,8 +70,8 @@ impl<T> HeldReplies<T> {
     }
 
     /// At least the [`Reply::durable_at`] of every reply that has been taken.
-    pub fn get_committed_sequence(&self) -> u64 {
-        self.queue.get_progress().committed_sequence
+    pub fn get_durable_sequence(&self) -> u64 {
+        self.queue.get_progress().durable_sequence
     }
 
     /// Requests no sync, so that one can cover a burst of replies. The caller then polls [`Self::poll_progress`].
@@ -100,11 +100,15 @@ impl<T> HeldReplies<T> {
             && (due_sequence > sequence || engine.get_log().may_sync_inline())
         {
             self.requested_sequence = due_sequence;
-            engine.get_log().request_commit(due_sequence);
+            engine.get_log().request_sync(due_sequence);
         }
         let wait_for_commit = |(sequence, sync_mode)| {
-            let (may_sync_inline, engine) = (engine.get_log().may_sync_inline(), engine.clone());
-            let wait = async move { engine.get_log().wait_until_committed(sequence, sync_mode).await };
+            let engine = engine.clone();
+            if sync_mode == SyncMode::Deferred {
+                return async move { engine.get_log().wait_for_deferred_sync(sequence).await }.boxed();
+            }
+            let may_sync_inline = engine.get_log().may_sync_inline();
+            let wait = async move { engine.get_log().wait_until_durable(sequence).await };
             // A wait that syncs on this thread is a task, which runs after the transport has written.
             match may_sync_inline {
                 true => tokio::spawn(wait).map(|result| result.unwrap_or(Err(LogError::Closed))).boxed(),

@@ -9,7 +9,7 @@ use super::Reply;
 /// How far the log has come. No field ever decreases.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct LogProgress {
-    pub committed_sequence: u64,
+    pub durable_sequence: u64,
     pub confirmed_round: u64,
 }
 
@@ -75,15 +75,15 @@ impl<T> ReplyQueue<T> {
     }
 
     pub fn take_sendable_reply(&mut self) -> Option<(Reply, T)> {
-        let committed_sequence = self.progress.committed_sequence;
-        let entry = self.confirmed.pop_front_if(|(reply, _)| reply.durable_at <= committed_sequence)?;
+        let durable_sequence = self.progress.durable_sequence;
+        let entry = self.confirmed.pop_front_if(|(reply, _)| reply.durable_at <= durable_sequence)?;
         self.reply_count -= 1;
         Some(entry)
     }
 
     /// The record up to which a sync must start now, although earlier replies may wait for an earlier one.
     pub fn get_due_sequence(&self) -> Option<u64> {
-        Some(self.due_sequence).filter(|sequence| *sequence > self.progress.committed_sequence)
+        Some(self.due_sequence).filter(|sequence| *sequence > self.progress.durable_sequence)
     }
 
     /// The next record whose commit matters, and whether its sync may be deferred.
@@ -100,9 +100,9 @@ impl<T> ReplyQueue<T> {
 
     /// For a log that makes no further progress.
     pub fn discard_unsendable_replies(&mut self) {
-        let committed_sequence = self.progress.committed_sequence;
+        let durable_sequence = self.progress.durable_sequence;
         self.unconfirmed.clear();
-        self.confirmed.retain(|(reply, _)| reply.durable_at <= committed_sequence);
+        self.confirmed.retain(|(reply, _)| reply.durable_at <= durable_sequence);
         (self.reply_count, self.due_sequence) = (self.confirmed.len(), 0);
     }
 }

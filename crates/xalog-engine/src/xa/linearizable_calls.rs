@@ -28,7 +28,7 @@ impl Node {
             find_transaction(
                 &node.state,
                 &node.log.get_manifest(),
-                node.log.get_committed_sequence(),
+                node.log.get_durable_sequence(),
                 &first_id,
                 node.retention_clock.get_expiry_timestamp(),
                 Some(node.environment.scheduler.get_unix_time_ms()),

@@ -137,7 +137,7 @@ impl Node {
             check_expected_store_id(store_id, expected_id)
                 .map_err(|error| RequestError { error, reveals_state: false })?;
         }
-        let synced_position = self.log.get_committed_sequence();
+        let synced_position = self.log.get_durable_sequence();
         if let Some(point) = request.known_point
             && !self.log.get_manifest().contains_point(
                 point.incarnation,

@@ -102,7 +102,7 @@ impl ConditionalRollback {
 fn may_lack_records_after(log: &Log, point: &HistoryPoint) -> bool {
     let manifest = log.get_manifest();
     point.incarnation < manifest.get_accepted_loss_bound()
-        || !manifest.contains_point(point.incarnation, point.synced_position, log.get_committed_sequence())
+        || !manifest.contains_point(point.incarnation, point.synced_position, log.get_durable_sequence())
 }
 
 fn fence_vote(writer: RecordWriter, shard: &mut BranchShard, id: &BranchId) -> Result<(), RequestError> {

@@ -154,7 +154,6 @@ impl GroupMember {
             let round = log.get_epoch_rounds().get_next_round();
             log.request_epoch_round(round);
             log.get_epoch_rounds().wait_for_confirmation(round).await?;
-            log.wait_until_durable(log.get_committed_sequence()).await?;
         } else {
             let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, log.watch_durable_sequence(sequence)).await;
         }

@@ -98,7 +98,7 @@ impl Cluster {
         Some(Voter {
             store: *store,
             incarnation: engine.get_log().get_incarnation(),
-            synced_position: engine.get_log().get_committed_sequence(),
+            synced_position: engine.get_log().get_durable_sequence(),
         })
     }
 

@@ -30,7 +30,7 @@ pub async fn back_up_leader(group: &RefCell<Group>, process: &Process<'_>, addre
     if group.borrow_mut().random.random_bool(0.3) {
         disk.schedule_fault(choose_disk_fault(&mut group.borrow_mut().random));
     }
-    process.model.borrow_mut().acknowledge_replies(process.engine.get_log().get_committed_sequence());
+    process.model.borrow_mut().acknowledge_replies(process.engine.get_log().get_durable_sequence());
     let (transport, directory) =
         (group.borrow().network.create_transport(&host), Path::new(BACKUP_DIRECTORY));
     let start_time = Instant::now();

@@ -105,7 +105,7 @@ impl Store {
         let voter = Voter {
             store: StoreKey::from_store_id(&log.get_store_id().0),
             incarnation: log.get_incarnation(),
-            synced_position: log.get_committed_sequence(),
+            synced_position: log.get_durable_sequence(),
         };
         let xid = build_xid(name).map(|xid| Xid { format_id: COORDINATOR_FORMAT_ID, ..xid });
         let (coordinator_context, completion) =
@@ -416,7 +416,7 @@ async fn a_position_of_another_timeline_or_of_a_lost_record_has_diverged() {
 async fn an_edited_position_does_not_reveal_the_increments_of_an_undecided_branch() {
     let store = Store::create(UNLIMITED, 0);
     store.execute("hidden", vec![increment("total", 1_000, None, None)], Completion::Prepare).await;
-    let hidden_sequence = store.engine.get_log().get_committed_sequence();
+    let hidden_sequence = store.engine.get_log().get_durable_sequence();
     let plain_position = store.load_snapshot().await.position;
     store.prepare_shown_branch("shown", vec![increment("total", 10, None, None)]).await;
     let position = store.load_snapshot().await.position;

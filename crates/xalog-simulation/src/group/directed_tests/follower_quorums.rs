@@ -33,7 +33,7 @@ fn followers_commit_nothing_before_the_sync_of_the_leader() {
         assert!(result.is_err(), "violation in seed {}: the leader's disk lacks a commit", fixture.seed);
         let synced_sequence = log.get_tip().sequence;
         assert!((1..MEMBER_COUNT).all(|index| fixture.get_report(index).last_sequence > synced_sequence));
-        assert_eq!(log.get_committed_sequence(), synced_sequence);
+        assert_eq!(log.get_durable_sequence(), synced_sequence);
         drop(stall);
         commit.await;
     });

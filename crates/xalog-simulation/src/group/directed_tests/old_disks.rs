@@ -19,7 +19,7 @@ pub fn get_history_point(engine: &Engine) -> HistoryPoint {
     HistoryPoint {
         store_id,
         incarnation,
-        synced_position: engine.get_log().get_committed_sequence(),
+        synced_position: engine.get_log().get_durable_sequence(),
         ..Default::default()
     }
 }

@@ -240,6 +240,14 @@ pub const REPAIR_WAIT_PERIOD: Duration = Duration::from_millis(600);
 pub const MAX_REPAIR_WAITER_COUNT: usize = 512;
 pub const MIN_REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+// Replies
+
+/// Of a reply that nobody waits for. A client with six requests a second then gets four in five beside another reply. Its
+/// failure detector starts only after this time, so a longer one would delay the resending of a lost commit beyond an election.
+pub const MAX_REPLY_DELAY: Duration = Duration::from_millis(250);
+/// This many fill a packet by themselves.
+pub const MAX_DEFERRED_REPLY_COUNT: usize = 64;
+
 // The standby
 
 /// The batches of this interval are replayed together, so that few appends have to wake the worker.

@@ -137,4 +137,12 @@ impl Request {
             _ => None,
         }
     }
+
+    pub fn defers_response(&self) -> bool {
+        match self {
+            Self::Commit(request) => request.defers_response,
+            Self::ReleaseOutcomes(request) => request.defers_response,
+            _ => false,
+        }
+    }
 }

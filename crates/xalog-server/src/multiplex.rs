@@ -70,6 +70,7 @@ struct RequestHeader {
     call: Option<Call>,
     arrival_time: Instant,
     watches_members: bool,
+    defers_response: bool,
 }
 
 /// What a reply needs to become a response.
@@ -223,8 +224,13 @@ impl MultiplexStream {
     }
 
     fn refuse_request(&mut self, Refusal { request_id, error }: Refusal) {
-        let header =
-            RequestHeader { request_id, call: None, arrival_time: Instant::now(), watches_members: false };
+        let header = RequestHeader {
+            request_id,
+            call: None,
+            arrival_time: Instant::now(),
+            watches_members: false,
+            defers_response: false,
+        };
         self.hold_reply(self.session.reserve_reply(header, Reply::new(Response::Error(*error), 0)));
     }
 
@@ -239,6 +245,7 @@ impl MultiplexStream {
             call: Some(Call::from(&request)),
             arrival_time: Instant::now(),
             watches_members: matches!(&request, Request::GetStoreInfo(request) if request.watch_members),
+            defers_response: request.defers_response(),
         };
         self.host_recorder.record_request(&self.member, header.arrival_time);
         if matches!(&request, Request::Execute(execute) if execute.bind_to_stream) {
@@ -287,18 +294,28 @@ impl MultiplexStream {
         };
     }
 
-    fn hold_reply(&mut self, (reply, context): (Reply, ReplyContext)) {
-        self.held_replies.add_reply(reply, context);
+    fn hold_reply(&mut self, (reply, mut context): (Reply, ReplyContext)) {
+        // The client may have to repeat a refused request.
+        context.header.defers_response &= !matches!(reply.response, Response::Error(_));
+        if context.header.defers_response {
+            // Its delay is no latency, because nobody waits.
+            self.record_reply(context.header, &reply);
+            self.held_replies.add_deferred_reply(reply, context);
+        } else {
+            self.held_replies.add_reply(reply, context);
+        }
+    }
+
+    fn record_reply(&mut self, header: RequestHeader, reply: &Reply) {
+        let (Session { engine, client, diagnostics, .. }, latency) =
+            (&*self.session, header.arrival_time.elapsed());
+        self.recorder.record_response(header.call, latency, &reply.response);
+        diagnostics.record_reply(engine, client, header.call, latency, reply);
     }
 
     fn take_response(&mut self) -> Option<MultiplexResponse> {
         let (mut reply, ReplyContext { header, results, .. }) = self.held_replies.take_sendable_reply()?;
         results.restore_into(&mut reply.response);
-        let create_response = |response| MultiplexResponse {
-            request_id: header.request_id,
-            response: Some(response),
-            synced_position: self.held_replies.get_durable_sequence(),
-        };
         // The watch starts before the addresses are read, so it misses no change.
         if header.watches_members {
             let updates =
@@ -306,11 +323,14 @@ impl MultiplexStream {
             self.member_updates = select_all([updates]);
         }
         add_member_addresses(&self.member, &mut reply.response);
-        let (Session { engine, client, diagnostics, .. }, latency) =
-            (&*self.session, header.arrival_time.elapsed());
-        self.recorder.record_response(header.call, latency, &reply.response);
-        diagnostics.record_reply(engine, client, header.call, latency, &reply);
-        Some(create_response(reply.response))
+        if !header.defers_response {
+            self.record_reply(header, &reply);
+        }
+        Some(MultiplexResponse {
+            request_id: header.request_id,
+            response: Some(reply.response),
+            synced_position: self.held_replies.get_durable_sequence(),
+        })
     }
 
     fn stop_requests(&mut self) {
@@ -380,6 +400,9 @@ impl Stream for MultiplexStream {
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let this = self.get_mut();
         loop {
+            if this.requests.is_none() {
+                this.held_replies.release_deferred_replies();
+            }
             if let Some(response) = this.take_response() {
                 return Poll::Ready(Some(Ok(response)));
             }

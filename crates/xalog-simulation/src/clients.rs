@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::{sleep, timeout};
 use xalog_engine::{HeldReplies, Reply};
 use xalog_log::SyncMode;
+use xalog_proto::Response;
 
 use crate::{
     process::{Process, ProcessStopped},
@@ -33,7 +34,12 @@ impl Connection<'_, '_> {
         if reply.sync_mode == SyncMode::Immediate {
             self.due_sequence = self.due_sequence.max(reply.durable_at);
         }
-        self.replies.add_reply(reply, ());
+        // As if the request had `defers_response`.
+        if matches!(reply.response, Response::Commit(_)) && reply.durable_at.is_multiple_of(2) {
+            self.replies.add_deferred_reply(reply, ());
+        } else {
+            self.replies.add_reply(reply, ());
+        }
         while let Poll::Ready(result) = poll!(pin!(self.replies.wait_for_sendable_reply())) {
             self.process.check_sendable(result.map_err(|_| ProcessStopped)?.0)?;
         }

@@ -456,6 +456,7 @@ impl Workload {
             start_id: self.build_transaction_id(start_index),
             end_id: self.build_transaction_id(end_index.max(start_index + 1)),
             defers_sync: start_index % 2 == 1,
+            defers_response: false,
             ..Default::default()
         })
     }

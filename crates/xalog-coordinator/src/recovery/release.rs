@@ -65,6 +65,7 @@ impl Store {
             gap_start_id: previous_epoch.map(encode_gap_start).unwrap_or_default(),
             gap_session: previous_epoch.map(|epoch| Session { owner_id: owner.0.into(), epoch }),
             defers_sync: true,
+            defers_response: false,
         })
     }
 }

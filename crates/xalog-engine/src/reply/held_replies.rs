@@ -2,10 +2,12 @@
 
 use std::{
     future::poll_fn,
+    pin::Pin,
     task::{Context, Poll},
 };
 
 use futures::{FutureExt, future::BoxFuture};
+use tokio::time::{Sleep, sleep};
 use xalog_log::{LogError, SyncMode};
 
 use super::{
@@ -15,6 +17,7 @@ use super::{
 use crate::{
     engine::Engine,
     error::{Failure, StoreError},
+    tuning::MAX_REPLY_DELAY,
 };
 
 /// A wait for the log, which is kept for as long as the queue needs the same `Target`.
@@ -44,6 +47,8 @@ pub struct HeldReplies<T> {
     requested_sequence: u64,
     commit_wait: LogWait<(u64, SyncMode)>,
     round_wait: LogWait<u64>,
+    /// Set while the queue has deferred replies.
+    deferral_timer: Option<Pin<Box<Sleep>>>,
 }
 
 fn read_progress(engine: &Engine) -> LogProgress {
@@ -62,6 +67,7 @@ impl<T> HeldReplies<T> {
             requested_sequence: 0,
             commit_wait: LogWait(None),
             round_wait: LogWait(None),
+            deferral_timer: None,
         }
     }
 
@@ -79,6 +85,19 @@ impl<T> HeldReplies<T> {
         self.queue.add_reply(reply, tag);
     }
 
+    /// For a reply that nobody waits for. It is not taken before another reply has been, [`MAX_REPLY_DELAY`] has
+    /// passed, or [`Self::release_deferred_replies`] is called.
+    pub fn add_deferred_reply(&mut self, reply: Reply, tag: T) {
+        if !self.queue.has_deferred_replies() {
+            self.deferral_timer = Some(Box::pin(sleep(MAX_REPLY_DELAY)));
+        }
+        self.queue.add_deferred_reply(reply, tag);
+    }
+
+    pub fn release_deferred_replies(&mut self) {
+        self.queue.release_deferred_replies();
+    }
+
     pub fn take_sendable_reply(&mut self) -> Option<(Reply, T)> {
         if self.queue.get_reply_count() == 0 {
             return None;
@@ -93,6 +112,11 @@ impl<T> HeldReplies<T> {
     /// Requests the syncs that the replies need, and is ready when one may have become sendable. After an error, only the
     /// sendable ones remain. Registers no waker while there are no replies.
     pub fn poll_progress(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Failure>> {
+        self.deferral_timer.take_if(|_| !self.queue.has_deferred_replies());
+        if self.deferral_timer.as_mut().is_some_and(|timer| timer.poll_unpin(context).is_ready()) {
+            self.release_deferred_replies();
+            return Poll::Ready(Ok(()));
+        }
         let (engine, commit_target) = (&self.engine, self.queue.get_awaited_sequence());
         // The wait requests its own sync, but a later batch need not wait for the commit of that one.
         if let (Some(due_sequence), Some((sequence, _))) = (self.queue.get_due_sequence(), commit_target)

@@ -1,10 +1,14 @@
 //! Decides which of a client's replies may be sent, and what the others wait for. Does no I/O.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 use xalog_log::SyncMode;
 
 use super::Reply;
+use crate::tuning::MAX_DEFERRED_REPLY_COUNT;
 
 /// How far the log has come. No field ever decreases.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,6 +24,8 @@ pub(super) struct ReplyQueue<T> {
     unconfirmed: BTreeMap<u64, VecDeque<(Reply, T)>>,
     /// Ordered by [`Reply::durable_at`].
     confirmed: VecDeque<(Reply, T)>,
+    /// Nobody waits for these. They join the others when one of those is taken, and so share its packet.
+    deferred: Vec<(Reply, T)>,
     reply_count: usize,
     /// The highest `durable_at` of any reply with [`SyncMode::Immediate`].
     due_sequence: u64,
@@ -31,6 +37,7 @@ impl<T> ReplyQueue<T> {
             progress,
             unconfirmed: BTreeMap::new(),
             confirmed: VecDeque::new(),
+            deferred: Vec::new(),
             reply_count: 0,
             due_sequence: 0,
         }
@@ -45,14 +52,39 @@ impl<T> ReplyQueue<T> {
     }
 
     pub fn add_reply(&mut self, reply: Reply, tag: T) {
+        self.count_reply(&reply);
+        self.schedule_reply((reply, tag));
+    }
+
+    pub fn add_deferred_reply(&mut self, reply: Reply, tag: T) {
+        self.count_reply(&reply);
+        self.deferred.push((reply, tag));
+        if self.deferred.len() == MAX_DEFERRED_REPLY_COUNT {
+            self.release_deferred_replies();
+        }
+    }
+
+    pub fn has_deferred_replies(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    /// They still wait for the log, as any other reply does.
+    pub fn release_deferred_replies(&mut self) {
+        mem::take(&mut self.deferred).into_iter().for_each(|entry| self.schedule_reply(entry));
+    }
+
+    fn count_reply(&mut self, reply: &Reply) {
         self.reply_count += 1;
         if reply.sync_mode == SyncMode::Immediate {
             self.due_sequence = self.due_sequence.max(reply.durable_at);
         }
-        if reply.epoch_round > self.progress.confirmed_round {
-            self.unconfirmed.entry(reply.epoch_round).or_default().push_back((reply, tag));
+    }
+
+    fn schedule_reply(&mut self, entry: (Reply, T)) {
+        if entry.0.epoch_round > self.progress.confirmed_round {
+            self.unconfirmed.entry(entry.0.epoch_round).or_default().push_back(entry);
         } else {
-            self.add_confirmed_reply((reply, tag));
+            self.add_confirmed_reply(entry);
         }
     }
 
@@ -78,6 +110,7 @@ impl<T> ReplyQueue<T> {
         let durable_sequence = self.progress.durable_sequence;
         let entry = self.confirmed.pop_front_if(|(reply, _)| reply.durable_at <= durable_sequence)?;
         self.reply_count -= 1;
+        self.release_deferred_replies();
         Some(entry)
     }
 
@@ -101,6 +134,7 @@ impl<T> ReplyQueue<T> {
     /// For a log that makes no further progress.
     pub fn discard_unsendable_replies(&mut self) {
         let durable_sequence = self.progress.durable_sequence;
+        self.release_deferred_replies();
         self.unconfirmed.clear();
         self.confirmed.retain(|(reply, _)| reply.durable_at <= durable_sequence);
         (self.reply_count, self.due_sequence) = (self.confirmed.len(), 0);

@@ -250,8 +250,10 @@ pub const MAX_DEFERRED_REPLY_COUNT: usize = 64;
 
 // The standby
 
-/// The batches of this interval are replayed together, so that few appends have to wake the worker.
-pub const STANDBY_REPLAY_INTERVAL: Duration = Duration::from_millis(5);
+/// Each replay costs a wake-up, an open and cold caches, so one waits for this time, or for this many bytes of the log.
+/// That bounds what a promotion has left to replay. See `journal/request-path.md`.
+pub const STANDBY_REPLAY_INTERVAL: Duration = Duration::from_millis(100);
+pub const STANDBY_REPLAY_BYTES: u32 = 2 << 20;
 /// Each round replays what has arrived during the previous one.
 pub const STANDBY_CATCH_UP_ROUND_COUNT: usize = 3;
 /// A follower with a standby holds up to five copies of a checkpoint's bytes during an installation, beside the

@@ -15,7 +15,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{sync::Notify, time::timeout};
 use xalog_index::Index;
 use xalog_log::{FollowerLog, LogDirectory, LogTip, metadata_file};
 use xalog_platform::Environment;
@@ -30,7 +30,7 @@ use crate::{
     state::{State, branches::BranchTable, segments::MAX_UNCOLLECTED_LOG_BYTES},
     tuning::{
         BRANCH_MEMORY_PER_STANDBY_CHECKPOINT_BYTE, MIN_STANDBY_CHECKPOINT_LIMIT,
-        STANDBY_CATCH_UP_ROUND_COUNT, STANDBY_REPLAY_INTERVAL,
+        STANDBY_CATCH_UP_ROUND_COUNT, STANDBY_REPLAY_BYTES, STANDBY_REPLAY_INTERVAL,
     },
 };
 
@@ -103,7 +103,10 @@ struct StandbyState {
     staged: Mutex<Option<CheckpointReplay>>,
     has_files_changed: AtomicBool,
     is_stopped: AtomicBool,
+    /// Ends the wait for a change.
     signal: Notify,
+    /// Ends the wait for more changes.
+    urgent_signal: Notify,
 }
 
 /// A failed replay is discarded, because promotion can always recover as a restart does.
@@ -124,6 +127,7 @@ impl Standby {
             has_files_changed: AtomicBool::new(true),
             is_stopped: AtomicBool::new(false),
             signal: Notify::new(),
+            urgent_signal: Notify::new(),
         });
         shared.environment.scheduler.spawn_worker("standby", Box::pin(shared.clone().run_worker()));
         Self(shared)
@@ -131,7 +135,13 @@ impl Standby {
 
     /// Called after `log` has grown. Does not wait.
     pub fn report_append(&self, log: &FollowerLog) {
-        *self.0.source.lock() = log.get_tip().map(|tip| (log.get_directory().clone(), tip));
+        let source = log.get_tip().map(|tip| (log.get_directory().clone(), tip));
+        let previous_source = mem::replace(&mut *self.0.source.lock(), source);
+        let get_chunk =
+            |LogTip { next_batch, .. }| (next_batch.segment, next_batch.offset / STANDBY_REPLAY_BYTES);
+        if previous_source.map(|(_, tip)| get_chunk(tip)) != log.get_tip().map(get_chunk) {
+            self.0.urgent_signal.notify_one();
+        }
         self.0.signal.notify_one();
     }
 
@@ -139,7 +149,7 @@ impl Standby {
     pub fn report_installation(&self, log: &FollowerLog) {
         self.report_append(log);
         self.0.has_files_changed.store(true, Ordering::SeqCst);
-        self.0.signal.notify_one();
+        self.0.wake_worker();
     }
 
     /// Replays the log after a checkpoint of it that is about to be installed. Blocks.
@@ -174,7 +184,7 @@ impl Standby {
 
     pub fn stop_replay(&self) {
         self.0.is_stopped.store(true, Ordering::SeqCst);
-        self.0.signal.notify_one();
+        self.0.wake_worker();
     }
 }
 
@@ -185,6 +195,11 @@ impl Drop for Standby {
 }
 
 impl StandbyState {
+    fn wake_worker(&self) {
+        self.urgent_signal.notify_one();
+        self.signal.notify_one();
+    }
+
     /// Returns `None` once the standby has stopped.
     fn get_source(&self) -> Option<(Arc<LogDirectory>, LogTip)> {
         self.source.lock().clone().filter(|_| !self.is_stopped.load(Ordering::SeqCst))
@@ -203,7 +218,7 @@ impl StandbyState {
                     if let Err(error) = result {
                         tracing::warn!(%error, "cannot replay the log; trying again after the next checkpoint");
                     }
-                    sleep(STANDBY_REPLAY_INTERVAL).await;
+                    let _ = timeout(STANDBY_REPLAY_INTERVAL, self.urgent_signal.notified()).await;
                     self.signal.notified().await;
                 }
             }

@@ -34,6 +34,7 @@ async fn release_epoch(node: &TestNode, coordinator: u8, time_s: u64) {
         gap_start_id: previous_time_s.map_or(Vec::new(), |time_s| encode_first_id(coordinator, time_s, 1)),
         gap_session: previous_time_s.map(|time_s| create_session(coordinator, time_s)),
         defers_sync: true,
+        defers_response: false,
     };
     let response = node.engine.handle_durably(Request::ReleaseOutcomes(request), &"test".into()).await;
     assert!(matches!(response, Ok(Response::ReleaseOutcomes(_))), "{response:?}");

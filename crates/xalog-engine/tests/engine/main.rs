@@ -10,6 +10,7 @@ mod commit_holds;
 mod contention;
 mod counters;
 mod decisions_during_repair;
+mod deferred_replies;
 mod epoch_gaps;
 mod evicted_reads;
 mod exhaustion;

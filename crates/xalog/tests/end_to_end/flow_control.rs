@@ -298,3 +298,21 @@ async fn clients_that_stop_reading_their_scans_leave_another_client_its_group_co
     let sync_count = responses.chunk_by(|left, right| left.synced_position == right.synced_position).count();
     assert!(sync_count < BRANCH_COUNT / 2, "{BRANCH_COUNT} pipelined commits took {sync_count} syncs");
 }
+
+#[tokio::test]
+async fn a_deferred_response_follows_a_later_one_but_an_error_does_not() {
+    let node = TestNode::start();
+    prepare_branch(&node.create_client(), "prepared", vec![put("key", "value")]).await;
+    let create_request =
+        |name| Request::Commit(CommitRequest { defers_response: true, ..create_commit(name) });
+    // A repeated commit is durable already, so only its flag can delay its response.
+    node.create_client().commit(create_commit("prepared")).await.unwrap();
+    let invalid_commit = Request::Commit(CommitRequest { defers_response: true, ..Default::default() });
+    let requests = vec![create_request("prepared"), invalid_commit, create_request("prepared")];
+    let (responses, sender) = open_stream(&node, requests).await;
+    drop(sender);
+    let responses: Vec<_> = responses.map(|response| response.unwrap()).collect().await;
+    let summaries =
+        responses.iter().map(|each| (each.request_id, matches!(each.response, Some(Response::Commit(_)))));
+    assert_eq!(Vec::from_iter(summaries), [(1, false), (0, true), (2, true)]);
+}

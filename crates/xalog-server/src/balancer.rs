@@ -4,6 +4,7 @@
 //! itself costs; see `journal/thread-packing.md`. A thread that is saturated or blocked loses connections to others.
 
 mod placement;
+mod starvation;
 
 use std::{
     convert::Infallible,
@@ -11,11 +12,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, time::sleep};
 use xalog_platform::task_group::{TaskGroup, TaskGroupUsage};
 
-use self::placement::{ConnectionSample, Placement};
+use self::{
+    placement::{ConnectionSample, Placement},
+    starvation::StarvationMonitor,
+};
 use crate::{
     request_threads::RequestThread,
     tuning::{BALANCING_INTERVAL, MAX_SAMPLED_DELAY},
@@ -26,7 +31,7 @@ struct State {
     /// In the order of `placement.connections`.
     groups: Vec<TaskGroup>,
     /// Of each thread, at `sample_time`.
-    idle_times: Vec<Duration>,
+    busy_times: Vec<Duration>,
     sample_time: Instant,
     handshake_thread_index: usize,
 }
@@ -54,7 +59,7 @@ impl Balancer {
         let state = State {
             placement: Placement::new(threads.len()),
             groups: Vec::new(),
-            idle_times: threads.iter().map(RequestThread::get_idle_time).collect(),
+            busy_times: threads.iter().map(RequestThread::get_busy_time).collect(),
             sample_time: Instant::now(),
             handshake_thread_index: 0,
         };
@@ -75,11 +80,15 @@ impl Balancer {
         state.groups.push(group);
     }
 
-    /// Must not run on a request thread, and must be dropped before they stop.
-    pub async fn run(&self, commit_tasks: TaskGroup) -> Infallible {
+    /// Must not run on a request thread, and must be dropped before they stop. `report_starvation` gets the result of
+    /// each [`StarvationMonitor::sample_threads`].
+    pub async fn run(&self, commit_tasks: TaskGroup, report_starvation: impl Fn(Duration)) -> Infallible {
         let commit_tasks = CommitTasks { own_runtime: commit_tasks.get_runtime(), group: commit_tasks };
+        let mut starvation_monitor = StarvationMonitor::new(self.threads.len());
         loop {
+            self.wait_for_work().await;
             sleep(BALANCING_INTERVAL).await;
+            starvation_monitor.sample_threads(&self.threads).into_iter().for_each(&report_starvation);
             let mut state = self.state.lock();
             self.sample_loads(&mut state);
             state.placement.rebalance();
@@ -92,15 +101,28 @@ impl Balancer {
         }
     }
 
-    fn sample_loads(&self, State { placement, groups, idle_times, sample_time, .. }: &mut State) {
+    /// Returns at once, unless no thread has work and further ticks would change nothing.
+    async fn wait_for_work(&self) {
+        let unpark_signal = &self.threads[0].unpark_signal;
+        unpark_signal.notified().now_or_never();
+        if self.state.lock().placement.is_settled() && self.threads.iter().all(RequestThread::is_parked) {
+            unpark_signal.notified().await;
+            // The next sample covers only its own interval.
+            let state = &mut *self.state.lock();
+            state.sample_time = Instant::now();
+            state.busy_times = self.threads.iter().map(RequestThread::get_busy_time).collect();
+        }
+    }
+
+    fn sample_loads(&self, State { placement, groups, busy_times, sample_time, .. }: &mut State) {
         let previous_time = mem::replace(sample_time, Instant::now());
         let interval = *sample_time - previous_time;
         let compute_load = |time: Duration| time.div_duration_f64(interval).min(1.0);
-        for ((thread, idle_time), load) in
-            self.threads.iter().zip(idle_times).zip(&mut placement.thread_loads)
+        for ((thread, busy_time), load) in
+            self.threads.iter().zip(busy_times).zip(&mut placement.thread_loads)
         {
-            let previous_idle_time = mem::replace(idle_time, thread.get_idle_time());
-            load.add_sample(1.0 - compute_load(idle_time.saturating_sub(previous_idle_time)));
+            let previous_busy_time = mem::replace(busy_time, thread.get_busy_time());
+            load.add_sample(compute_load(busy_time.saturating_sub(previous_busy_time)));
         }
         for index in (0..groups.len()).rev() {
             let TaskGroupUsage { poll_time, squared_poll_time_us, poll_count, is_polling, is_empty } =
@@ -185,7 +207,7 @@ mod tests {
         };
         tokio::select! {
             result = timeout(Duration::from_secs(60), check_service) => result.unwrap(),
-            never = balancer.run(commit_tasks.clone()) => match never {},
+            never = balancer.run(commit_tasks.clone(), drop) => match never {},
         }
         assert_eq!(commit_tasks.get_runtime().id(), Handle::current().id());
     }

@@ -1,7 +1,5 @@
 //! What clients and operators see of a group's member.
 
-mod starvation;
-
 use std::{net::IpAddr, time::Instant};
 
 use futures::{
@@ -15,7 +13,6 @@ use xalog_replication::{
     group::GroupMember,
 };
 
-pub(crate) use self::starvation::monitor_starvation;
 use crate::{
     metrics::{Metric, list_metrics},
     node::OpenEngine,

@@ -2,9 +2,10 @@
 //! another. [`crate::balancer`] chooses a connection's thread.
 
 use std::{
+    fs::File,
     io,
     num::NonZeroUsize,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -12,6 +13,7 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     runtime::{Builder, Handle},
+    sync::Notify,
     time::sleep,
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -21,6 +23,8 @@ use xalog_platform::{
 };
 
 use crate::tuning::BALANCING_INTERVAL;
+
+const SCHEDSTAT_PATH: &str = "/proc/thread-self/schedstat";
 
 /// The settings of a request thread's runtime, which the caller of `run_server` should use too.
 pub fn create_runtime_builder() -> Builder {
@@ -32,49 +36,75 @@ pub fn create_runtime_builder() -> Builder {
 }
 
 #[derive(Default)]
-struct IdleClock {
+struct BusyClock {
     finished_time: Duration,
-    park_time: Option<Instant>,
+    /// `None` while the thread is parked.
+    unpark_time: Option<Instant>,
 }
 
-impl IdleClock {
+impl BusyClock {
     fn get_total_time(&self) -> Duration {
-        self.finished_time + self.park_time.map_or(Duration::ZERO, |park_time| park_time.elapsed())
+        self.finished_time + self.unpark_time.map_or(Duration::ZERO, |unpark_time| unpark_time.elapsed())
     }
 }
 
 pub(crate) struct RequestThread {
     pub runtime: Handle,
-    idle_clock: Arc<Mutex<IdleClock>>,
+    /// Shared by all threads. Each signals it when it has work again.
+    pub unpark_signal: Arc<Notify>,
+    /// The kernel's statistics of the thread's scheduling, if it has any.
+    pub schedstat: Arc<OnceLock<File>>,
+    busy_clock: Arc<Mutex<BusyClock>>,
 }
 
 impl RequestThread {
     /// Each thread holds a read lock of `polling_lock` while it runs tasks.
-    fn start(stop_token: CancellationToken, polling_lock: Arc<RwLock<()>>) -> io::Result<Self> {
-        let idle_clock = Arc::<Mutex<IdleClock>>::default();
-        let (park_clock, unpark_clock) = (idle_clock.clone(), idle_clock.clone());
+    fn start(
+        stop_token: CancellationToken,
+        polling_lock: Arc<RwLock<()>>,
+        unpark_signal: Arc<Notify>,
+    ) -> io::Result<Self> {
+        let busy_clock =
+            Arc::new(Mutex::new(BusyClock { unpark_time: Some(Instant::now()), ..BusyClock::default() }));
+        let (park_clock, unpark_clock, signal) =
+            (busy_clock.clone(), busy_clock.clone(), unpark_signal.clone());
         let runtime = create_runtime_builder()
-            .on_thread_park(move || park_clock.lock().park_time = Some(Instant::now()))
+            .on_thread_park(move || {
+                let mut clock = park_clock.lock();
+                *clock = BusyClock { finished_time: clock.get_total_time(), unpark_time: None };
+            })
             .on_thread_unpark(move || {
-                let mut clock = unpark_clock.lock();
-                *clock = IdleClock { finished_time: clock.get_total_time(), park_time: None };
+                unpark_clock.lock().unpark_time = Some(Instant::now());
+                signal.notify_one();
             })
             .build()?;
+        let schedstat = Arc::<OnceLock<File>>::default();
+        let own_schedstat = schedstat.clone();
         let handle = runtime.handle().clone();
         thread::Builder::new().name("requests".into()).spawn(move || {
             set_thread_priority(ThreadPriority::Foreground);
+            match File::open(SCHEDSTAT_PATH) {
+                Ok(file) => _ = own_schedstat.set(file),
+                Err(error) => {
+                    tracing::info!(%error, "cannot open {SCHEDSTAT_PATH}, so CPU starvation moves no leadership")
+                }
+            }
             let polling_guard = polling_lock.read();
             runtime.block_on(stop_token.cancelled());
             drop(polling_guard);
             // A task that has moved keeps this runtime's timers, and polling one after the runtime's end panics.
             drop(polling_lock.write());
         })?;
-        Ok(Self { runtime: handle, idle_clock })
+        Ok(Self { runtime: handle, unpark_signal, schedstat, busy_clock })
     }
 
-    /// For how long it has had no task to run. Waiting for a CPU, a mutex or a sync is not idle.
-    pub fn get_idle_time(&self) -> Duration {
-        self.idle_clock.lock().get_total_time()
+    /// For how long it has had a task to run. That includes waiting for a CPU, a mutex or a sync.
+    pub fn get_busy_time(&self) -> Duration {
+        self.busy_clock.lock().get_total_time()
+    }
+
+    pub fn is_parked(&self) -> bool {
+        self.busy_clock.lock().unpark_time.is_none()
     }
 }
 
@@ -83,8 +113,10 @@ pub(crate) fn start_request_threads(
     thread_count: NonZeroUsize,
     stop_token: &CancellationToken,
 ) -> io::Result<Vec<RequestThread>> {
-    let polling_lock = Arc::<RwLock<()>>::default();
-    (0..thread_count.get()).map(|_| RequestThread::start(stop_token.clone(), polling_lock.clone())).collect()
+    let (polling_lock, unpark_signal) = (Arc::<RwLock<()>>::default(), Arc::<Notify>::default());
+    let start_thread =
+        |_| RequestThread::start(stop_token.clone(), polling_lock.clone(), unpark_signal.clone());
+    (0..thread_count.get()).map(start_thread).collect()
 }
 
 /// Drops `stop_guard` once `tasks` is empty. They have left the request threads, but still use their timers and sockets.

@@ -110,9 +110,6 @@ pub(crate) fn start_transport(
     let stop_guard = stop_token.clone().drop_guard();
     let balancer = Balancer::new(start_request_threads(thread_count, &stop_token)?);
     let runtimes = Vec::from_iter(balancer.threads.iter().map(|thread| thread.runtime.clone()));
-    for runtime in &runtimes {
-        runtime.spawn(crate::group::monitor_starvation(acceptor.member.clone()));
-    }
     let transport = Transport { routes, acceptor, balancer, drain_token, connections: TaskTracker::new() };
     Ok((runtimes, async move {
         Arc::new(transport).run(listener, commit_tasks.clone()).await;
@@ -144,7 +141,7 @@ impl Transport {
         };
         tokio::select! {
             () = serve => {}
-            never = self.balancer.run(commit_tasks) => match never {},
+            never = self.balancer.run(commit_tasks, |time| self.acceptor.member.record_starvation(time)) => match never {},
         }
     }
 

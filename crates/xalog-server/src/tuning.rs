@@ -58,6 +58,8 @@ pub const MAX_SAMPLED_DELAY: Duration = Duration::from_millis(100);
 pub const BACKLOG_LOAD: f64 = 0.98;
 /// A move must lower the higher load of its two threads by this much, so that noise moves nothing.
 pub const MIN_LOAD_DIFFERENCE: f64 = 0.1;
+/// Below this load on every thread, the balancer sleeps until one has work.
+pub const MAX_IDLE_LOAD: f64 = 0.02;
 /// Intervals from a move until the next merge, in which the averages settle.
 pub const MERGE_TICK_COUNT: u32 = 15;
 

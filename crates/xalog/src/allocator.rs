@@ -34,6 +34,8 @@ const DECAY_TIME_MS: isize = 1000;
 const BASE_MEMORY_BYTES: usize = 256 << 20;
 /// Large requests free a few tens of megabytes in this time.
 const RESIDENT_SIZE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// In bytes a second. Below the threshold, a check waits for the time that the heap would need to reach it at this rate.
+const MAX_GROWTH_RATE: f64 = (8_u64 << 30) as f64;
 const STATUS_PATH: &str = "/proc/self/status";
 
 /// Chooses the page size of a node's heap, adjusts its cache to that, and keeps its free pages within the sizing rule.
@@ -54,10 +56,12 @@ pub fn configure_heap(options: &mut EngineOptions) {
 fn purge_above_threshold(threshold_bytes: usize) -> io::Result<()> {
     let mut status_file = File::open(STATUS_PATH)?;
     loop {
-        thread::sleep(RESIDENT_SIZE_CHECK_INTERVAL);
-        if read_resident_bytes(&mut status_file)? > threshold_bytes {
+        let headroom_bytes = threshold_bytes.saturating_sub(read_resident_bytes(&mut status_file)?);
+        if headroom_bytes == 0 {
             purge_free_pages();
         }
+        let growth_time = Duration::from_secs_f64(headroom_bytes as f64 / MAX_GROWTH_RATE);
+        thread::sleep(growth_time.max(RESIDENT_SIZE_CHECK_INTERVAL));
     }
 }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::tuning::{
-    BACKLOG_LOAD, DELAY_SMOOTHING_FACTOR, LOAD_SMOOTHING_FACTOR, MAX_COMMIT_SHARING_LOAD, MAX_SHARED_DELAY,
-    MERGE_TICK_COUNT, MIN_LOAD_DIFFERENCE, SPLIT_LOAD,
+    BACKLOG_LOAD, DELAY_SMOOTHING_FACTOR, LOAD_SMOOTHING_FACTOR, MAX_COMMIT_SHARING_LOAD, MAX_IDLE_LOAD,
+    MAX_SHARED_DELAY, MERGE_TICK_COUNT, MIN_LOAD_DIFFERENCE, SPLIT_LOAD,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -130,6 +130,12 @@ impl Placement {
         let thread_count = self.thread_loads.len();
         let indexes = (1..=thread_count).map(|offset| (previous_index + offset) % thread_count);
         indexes.min_by_key(|index| self.thread_loads[*index].has_backlog()).expect("there is a thread")
+    }
+
+    /// Whether the threads are almost idle, and the last tick could have merged them.
+    pub fn is_settled(&self) -> bool {
+        self.stable_tick_count >= MERGE_TICK_COUNT
+            && self.thread_loads.iter().all(|load| load.current.max(load.average) < MAX_IDLE_LOAD)
     }
 
     /// Changes the assignment, after the samples of one tick.

@@ -1,12 +1,17 @@
 //! Detects that other programs keep a request thread from its CPU. The member's ticks do not show that, because the
 //! kernel runs a thread that mostly sleeps on time.
 
-use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    time::{Duration, Instant},
+};
 
-use tokio::time::sleep;
-use xalog_replication::group::GroupMember;
-
-use crate::tuning::{STARVATION_SAMPLE_INTERVAL, TOLERATED_WAIT_FACTOR};
+use crate::{
+    request_threads::RequestThread,
+    tuning::{STARVATION_SAMPLE_INTERVAL, TOLERATED_WAIT_FACTOR},
+};
 
 /// Returns for how long the thread has run, and for how long it has waited in a run queue.
 fn read_thread_times(schedstat: &File) -> io::Result<[Duration; 2]> {
@@ -23,20 +28,39 @@ fn compute_starvation(previous_times: [Duration; 2], times: [Duration; 2]) -> Du
     wait_time.saturating_sub(TOLERATED_WAIT_FACTOR * run_time)
 }
 
-/// Must stay on one thread.
-pub(crate) async fn monitor_starvation(member: Arc<GroupMember>) {
-    let sample_thread = async {
-        let _ = member.watch_voter_addresses().wait_for(|addresses| !addresses.is_empty()).await;
-        let schedstat = File::open("/proc/thread-self/schedstat")?;
-        let mut times = read_thread_times(&schedstat)?;
-        loop {
-            sleep(STARVATION_SAMPLE_INTERVAL).await;
-            let previous_times = std::mem::replace(&mut times, read_thread_times(&schedstat)?);
-            member.record_starvation(compute_starvation(previous_times, times));
-        }
-    };
-    let Err::<std::convert::Infallible, io::Error>(error) = sample_thread.await;
-    tracing::info!(%error, "cannot read /proc/thread-self/schedstat, so CPU starvation moves no leadership");
+/// What a thread had done at the last sample.
+#[derive(Clone, Copy, Default)]
+struct ThreadSample {
+    busy_time: Duration,
+    times: [Duration; 2],
+}
+
+pub(super) struct StarvationMonitor {
+    samples: Vec<ThreadSample>,
+    next_sample_time: Instant,
+}
+
+impl StarvationMonitor {
+    pub fn new(thread_count: usize) -> Self {
+        Self { samples: vec![ThreadSample::default(); thread_count], next_sample_time: Instant::now() }
+    }
+
+    /// Returns the longest starvation since the last sample, or `None` if no sample is due or no thread has had work.
+    pub fn sample_threads(&mut self, threads: &[RequestThread]) -> Option<Duration> {
+        let lateness = Instant::now().checked_duration_since(self.next_sample_time)?;
+        // The samples keep their average interval, although the caller's ticks do not divide it.
+        self.next_sample_time +=
+            STARVATION_SAMPLE_INTERVAL * (lateness.div_duration_f64(STARVATION_SAMPLE_INTERVAL) as u32 + 1);
+        let starvations = threads.iter().zip(&mut self.samples).filter_map(|(thread, sample)| {
+            let busy_time = Some(thread.get_busy_time()).filter(|time| *time != sample.busy_time)?;
+            let times = read_thread_times(thread.schedstat.get()?).ok()?;
+            Some(compute_starvation(
+                std::mem::replace(sample, ThreadSample { busy_time, times }).times,
+                times,
+            ))
+        });
+        starvations.max()
+    }
 }
 
 #[cfg(test)]

@@ -361,18 +361,20 @@ class ExpectedVote(_message.Message):
     def __init__(self, owner: _Optional[bytes] = ..., coordinator_context: _Optional[bytes] = ..., is_own: _Optional[bool] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("xid", "heuristic_reason", "unless_fenced", "defers_sync", "expected_vote")
+    __slots__ = ("xid", "heuristic_reason", "unless_fenced", "defers_sync", "defers_response", "expected_vote")
     XID_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
     UNLESS_FENCED_FIELD_NUMBER: _ClassVar[int]
     DEFERS_SYNC_FIELD_NUMBER: _ClassVar[int]
+    DEFERS_RESPONSE_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_VOTE_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     heuristic_reason: str
     unless_fenced: bool
     defers_sync: bool
+    defers_response: bool
     expected_vote: ExpectedVote
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., unless_fenced: _Optional[bool] = ..., defers_sync: _Optional[bool] = ..., expected_vote: _Optional[_Union[ExpectedVote, _Mapping]] = ...) -> None: ...
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., unless_fenced: _Optional[bool] = ..., defers_sync: _Optional[bool] = ..., defers_response: _Optional[bool] = ..., expected_vote: _Optional[_Union[ExpectedVote, _Mapping]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("state", "heuristic")
@@ -489,20 +491,22 @@ class ReadResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ...) -> None: ...
 
 class ReleaseOutcomesRequest(_message.Message):
-    __slots__ = ("format_id", "start_id", "end_id", "gap_start_id", "gap_session", "defers_sync")
+    __slots__ = ("format_id", "start_id", "end_id", "gap_start_id", "gap_session", "defers_sync", "defers_response")
     FORMAT_ID_FIELD_NUMBER: _ClassVar[int]
     START_ID_FIELD_NUMBER: _ClassVar[int]
     END_ID_FIELD_NUMBER: _ClassVar[int]
     GAP_START_ID_FIELD_NUMBER: _ClassVar[int]
     GAP_SESSION_FIELD_NUMBER: _ClassVar[int]
     DEFERS_SYNC_FIELD_NUMBER: _ClassVar[int]
+    DEFERS_RESPONSE_FIELD_NUMBER: _ClassVar[int]
     format_id: int
     start_id: bytes
     end_id: bytes
     gap_start_id: bytes
     gap_session: Session
     defers_sync: bool
-    def __init__(self, format_id: _Optional[int] = ..., start_id: _Optional[bytes] = ..., end_id: _Optional[bytes] = ..., gap_start_id: _Optional[bytes] = ..., gap_session: _Optional[_Union[Session, _Mapping]] = ..., defers_sync: _Optional[bool] = ...) -> None: ...
+    defers_response: bool
+    def __init__(self, format_id: _Optional[int] = ..., start_id: _Optional[bytes] = ..., end_id: _Optional[bytes] = ..., gap_start_id: _Optional[bytes] = ..., gap_session: _Optional[_Union[Session, _Mapping]] = ..., defers_sync: _Optional[bool] = ..., defers_response: _Optional[bool] = ...) -> None: ...
 
 class ReleaseOutcomesResponse(_message.Message):
     __slots__ = ()

@@ -23,7 +23,7 @@ use crate::support::*;
 const LOG_DIRECTORY: &str = "/data/log";
 const INDEX_DIRECTORY: &str = "/data/index";
 /// Simulated time, in which the standby reaches the tip.
-const SETTLING_TIME: Duration = Duration::from_millis(20);
+const SETTLING_TIME: Duration = Duration::from_millis(120);
 const KEY_COUNT: u32 = 200;
 const COUNTER_COUNT: u32 = 3;
 

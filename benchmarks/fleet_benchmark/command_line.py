@@ -33,7 +33,7 @@ PROGRAMS = {
 MIN_VALUES = {
     **dict.fromkeys(("jvms", "threads", "duration", "relay_threads", "fault_start", "fault_seconds"), 1),
     **dict.fromkeys(("round_trip_ms", "rate", "warmup", "roofline_seconds", "zipf"), 0),
-    **{"stores": MIN_STORE_COUNT, "first_port": 1, "pause_ms": 1},
+    **{"startup_seconds": 1, "stores": MIN_STORE_COUNT, "first_port": 1, "pause_ms": 1},
 }
 MAX_PORT = 65535
 
@@ -72,6 +72,7 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
     add_number("--zipf", 0.7, "skew of the rows; 0 is uniform")
     add_number("--hot-sailing", 0.0, "share of the bookings that take a slot of one sailing")
     add_number("--rate", 0, "bookings a second in an open loop; 0 saturates the fleet")
+    add_number("--startup-seconds", 5, "time for the clients to start; raise it on a busy machine")
     add_number("--warmup", 20, "seconds before the measurement")
     add_number("--duration", 60, "seconds of measurement")
     add_number("--roofline-seconds", 10, "seconds of the roofline program; 0 skips it")

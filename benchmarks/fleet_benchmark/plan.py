@@ -39,6 +39,7 @@ class Settings:
     zipf: float
     hot_sailing: float
     rate: int
+    startup_seconds: int
     warmup: int
     duration: int
     fault: str | None

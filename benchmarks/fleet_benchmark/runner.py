@@ -18,9 +18,6 @@ from .plan import BenchmarkError, Host, Plan
 from .sampling import sample_process, sleep_until, subtract_counters
 
 COMMAND_PATH = Path(__file__).resolve().parent.parent / "fleet"
-ROOFLINE_START_SECONDS = 3
-# A JVM that needs longer shortens its warm-up.
-JVM_START_SECONDS = 4
 
 
 class Runner:
@@ -58,10 +55,10 @@ class Runner:
         try:
             self.run_step("start")
             if settings.roofline_seconds:
-                start_time = math.ceil(time.time()) + ROOFLINE_START_SECONDS
+                start_time = math.ceil(time.time()) + settings.startup_seconds
                 self.run_measurement("roofline", start_time, settings.roofline_seconds)
             self.run_step("preload")
-            start_time = math.ceil(time.time()) + JVM_START_SECONDS + settings.warmup
+            start_time = math.ceil(time.time()) + settings.startup_seconds + settings.warmup
             self.run_measurement("load", start_time, settings.duration)
             self.exchange_files()
             self.run_step("audit")

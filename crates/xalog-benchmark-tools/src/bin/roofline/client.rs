@@ -169,7 +169,11 @@ pub fn run_client(options: &Options) -> Result<()> {
 
     let start_time = Duration::from_secs(options.start_time);
     let measurement = start_time..start_time + Duration::from_secs(options.duration_seconds);
-    ensure!(read_clock() < start_time, "the client was connected only after --start-time");
+    ensure!(
+        read_clock() < start_time,
+        "the client was connected only after --start-time {}",
+        options.start_time
+    );
     let mut random = SmallRng::seed_from_u64(options.client_index.into());
     let interval = (options.rate > 0.0).then(|| Duration::from_secs_f64(1.0 / options.rate));
     let mut next_start_time =

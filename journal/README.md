@@ -99,6 +99,8 @@ An option marked † was rejected by argument, and not built.
 | [Load control](load-control.md) | An adaptive lock timeout and admission limit: fewer retries, no more throughput. Replaced by the [lock policy](lock-policy.md) | A fixed 5 ms; counting every conflict |
 | [Overload](overload.md) | A window for each stream | Counting unanswered requests, which blocks other keys |
 | [Overload from many processes](congestion.md) | The node signals congestion, and each client limits its concurrency | Shedding in the node |
+| [The main job at full size](full-size.md) | 40 groups hold 30,000 bookings/s at 1.4 times the limit's latency, and saturate on exclusive rows | |
+| [One benchmark for the main job](fleet-benchmark.md) | A network namespace for each zone, and steps that share only files | netem†; a TCP proxy† |
 | [Isolating an overload](overload-isolation.md) | A retry queues as if it had begun 1 s later | Oldest first; strict priority |
 | [Recovery from a burst](burst-recovery.md) | A silent store's branch runs first | Other weights of congestion; a fixed limit |
 | [One slow store](slow-store.md) | Its branch runs first | Earlier rollbacks†; a limit on its waiters† |

@@ -143,15 +143,6 @@ final class Deployment {
         return node.getEndpoint();
     }
 
-    /** Those of the first groupCount groups. */
-    List<XalogNode> findLeaders(int groupCount) throws Exception {
-        List<XalogNode> leaders = new ArrayList<>();
-        for (XalogGroup group : groups.subList(0, groupCount)) {
-            leaders.add(group.waitForLeader());
-        }
-        return leaders;
-    }
-
     private List<String> listTlsOptions() {
         return certificates == null ? List.of() : certificates.listXalogOptions();
     }

@@ -1,7 +1,6 @@
 package io.xalog.benchmark;
 
 import io.xalog.testing.ChildProcess;
-import io.xalog.testing.XalogNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,23 +57,10 @@ final class LoadRun implements AutoCloseable {
             sleepUntil(startTime.plusSeconds(settings.killSeconds));
             killGenerators();
         }
-        List<XalogNode> lostLeaders = deployment.findLeaders(settings.killedLeaderCount);
-        if (!lostLeaders.isEmpty()) {
-            sleepUntil(startTime.plusSeconds(settings.burstStartSeconds + settings.burstSeconds - 1));
-        }
-        if (settings.isLossSilent) {
-            for (XalogNode leader : lostLeaders) {
-                leader.getProcess().sendSignal("STOP");
-            }
-        } else {
-            totals.cpuMicros.add(sumCpuMicros(lostLeaders.stream().map(leader -> leader.getProcess().getHandle())));
-            lostLeaders.parallelStream().forEach(XalogNode::kill);
-        }
         sleepUntil(startTime.plusSeconds(settings.durationSeconds));
         // Before the stop, after which the generators and their PostgreSQL backends exit.
         addCpuTimes(1);
         signalGenerators("stop");
-        lostLeaders.forEach(XalogNode::kill);
         totals.cleanedSegmentCount.add(deployment.countCleanedSegments());
         for (ChildProcess generator : generators) {
             totals.addEncoded(generator.readUntil("result "));

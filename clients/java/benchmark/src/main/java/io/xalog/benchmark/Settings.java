@@ -81,10 +81,6 @@ final class Settings {
     @Option(names = "--burst-start", description = "seconds of measurement before the burst. If this and --deadline"
             + " are positive, the burst's goodput and the time until p99 is normal again are printed")
     int burstStartSeconds;
-    @Option(names = "--kill-leaders", description = "groups that lose their leader 1 s before the burst ends")
-    int killedLeaderCount;
-    @Option(names = "--silent-loss", description = "--kill-leaders sends SIGSTOP, which closes no connection")
-    boolean isLossSilent;
     @Option(names = "--kill-jvms", description = "JVMs that die without any cleanup, and whose share of --rate ends."
             + " The audit accepts their last bookings either way, unless one is split or in doubt")
     int killedJvmCount;
@@ -131,9 +127,8 @@ final class Settings {
         CommandLine commandLine = new CommandLine(settings).setCaseInsensitiveEnumValuesAllowed(true);
         commandLine.parseArgs(arguments);
         settings.targetRate = settings.targetRates[settings.runIndex];
-        if (settings.targetRates.length > 1
-                && (settings.phase != Phase.ALL || settings.killedJvmCount != 0 || settings.killedLeaderCount != 0)) {
-            throw new ParameterException(commandLine, "several rates exclude --phase, --kill-jvms and --kill-leaders");
+        if (settings.targetRates.length > 1 && (settings.phase != Phase.ALL || settings.killedJvmCount != 0)) {
+            throw new ParameterException(commandLine, "several rates exclude --phase and --kill-jvms");
         }
         if (settings.deadDataPercent < 0 || settings.deadDataPercent > 100) {
             throw new ParameterException(commandLine, "--dead-data must be 0 to 100");
@@ -187,16 +182,10 @@ final class Settings {
         }
         if (settings.killedJvmCount != 0 && !(settings.backend == Backend.XALOG_SINGLE_RESOURCE
                 && settings.killedJvmCount > 0 && settings.killedJvmCount < settings.jvmCount
-                && settings.killedLeaderCount == 0 && settings.killSeconds >= 0
+                && settings.killSeconds >= 0
                 && settings.killSeconds + TAKEOVER_SECONDS <= settings.durationSeconds)) {
-            throw new ParameterException(commandLine, "--kill-jvms must be below --jvms, excludes --kill-leaders, and"
+            throw new ParameterException(commandLine, "--kill-jvms must be below --jvms, and"
                     + " needs xalog_single_resource and a --kill-time " + TAKEOVER_SECONDS + " s before the end");
-        }
-        if (settings.killedLeaderCount != 0 && !(settings.isXalog() && settings.usesGroups
-                && settings.burstStartSeconds > 0 && settings.killedLeaderCount > 0
-                && settings.killedLeaderCount <= settings.nodeCount)) {
-            throw new ParameterException(commandLine,
-                    "--kill-leaders must be 0 to --nodes, and needs xalog, --groups and --burst-start");
         }
         if (settings.isXalog()) {
             settings.managerLog = ManagerLog.XALOG;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
+import io.xalog.testing.ChildProcess;
 import io.xalog.testing.HookResource;
 import io.xalog.testing.XalogNode;
 import java.nio.ByteBuffer;
@@ -64,6 +65,19 @@ abstract class StarterFixture {
 
     ConfigurableApplicationContext startContextWith(Class<?> beanClass, Map<String, String> overrides) {
         return SpringApplication.run(new Class<?>[] {BookingApplication.class, beanClass}, buildArguments(overrides));
+    }
+
+    List<String> buildJvmArguments(String nodeIdentifier) {
+        return List.of(buildArguments(Map.of("xalog.narayana.node-identifier", nodeIdentifier,
+                "xalog.narayana.log-directory", "log", "spring.main.lazy-initialization", "true")));
+    }
+
+    static ChildProcess startJvm(List<String> options, List<String> arguments, Path directory)
+            throws Exception {
+        List<String> allOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+        allOptions.addAll(options);
+        List<String> command = ChildProcess.buildJavaCommand(allOptions, BookingApplication.class, arguments);
+        return new ChildProcess(command, directory.resolve("stderr"));
     }
 
     void createSailing(String sailing, long slotCount) {

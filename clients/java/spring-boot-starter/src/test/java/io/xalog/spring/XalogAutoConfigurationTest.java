@@ -1,12 +1,10 @@
 package io.xalog.spring;
 
 import static io.xalog.spring.BookingApplication.NO_HOOK;
-import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
@@ -16,7 +14,6 @@ import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.XalogException;
 import io.xalog.client.narayana.AgroalIntegration;
-import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.transaction.Synchronization;
@@ -25,8 +22,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +51,6 @@ import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.core.env.Environment;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
-import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.transaction.NoTransactionException;
 import org.springframework.transaction.UnexpectedRollbackException;
@@ -273,78 +267,6 @@ class XalogAutoConfigurationTest extends StarterFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"prepare,5,0", "commit,4,100"})
-    void restartRecoversWithoutARequest(String step, long freeSlots, long amountDue, @TempDir Path directory)
-            throws Exception {
-        List<String> arguments = crashDuringBooking(step, List.of(), directory);
-        try (ChildProcess jvm = startJvm(List.of(), arguments, directory)) {
-            assertCounters(step, freeSlots, amountDue);
-            jvm.checkIsAlive();
-        }
-    }
-
-    @Test
-    void restartThatExitsAtOnceStillDeliversALoggedCommit(@TempDir Path directory) throws Exception {
-        List<String> arguments = crashDuringBooking("commit-and-exit", List.of(), directory);
-        ChildProcess.runCommand(ChildProcess.buildJavaCommand(List.of("-Dexit"), BookingApplication.class, arguments),
-                directory.resolve("stderr"));
-        assertCounters("commit-and-exit", 4, 100);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"TERM,false", "TERM,true", "KILL,false", "KILL,true"})
-    void stopUnderLoadSplitsAndLosesNoBooking(String signal, boolean stopsNode, @TempDir Path directory)
-            throws Exception {
-        String sailing = signal + "-" + stopsNode;
-        long slotCount = 1_000_000;
-        createSailing(sailing, slotCount);
-        List<String> arguments = buildJvmArguments(sailing);
-        long reportedCount = 0;
-        try (ChildProcess jvm = startJvm(List.of("-Dload=" + sailing), arguments, directory)) {
-            for (; reportedCount < 500; reportedCount++) {
-                jvm.readUntil("booked");
-            }
-            if (stopsNode) {
-                servers.get(0).kill();
-            }
-            jvm.sendSignal(signal);
-            reportedCount += jvm.readRemainingLines("booked").size();
-        }
-        try (ChildProcess jvm = startJvm(List.of(), arguments, directory)) {
-            if (stopsNode) {
-                servers.get(0).start();
-            }
-            long bookingCount = slotCount - readCounters(sailing).get(0);
-            assertCounters(sailing, slotCount - bookingCount, 100 * bookingCount);
-            assertTrue(bookingCount >= reportedCount, bookingCount + " bookings remain of " + reportedCount);
-            jvm.checkIsAlive();
-        }
-    }
-
-    private List<String> buildJvmArguments(String nodeIdentifier) {
-        return List.of(buildArguments(Map.of("xalog.narayana.node-identifier", nodeIdentifier,
-                "xalog.narayana.log-directory", "log", "spring.main.lazy-initialization", "true")));
-    }
-
-    /** Returns the arguments that restart the JVM on the same log. */
-    private List<String> crashDuringBooking(String step, List<String> options, Path directory) throws Exception {
-        createSailing(step, 5);
-        List<String> arguments = buildJvmArguments(step);
-        List<String> crashOptions = new ArrayList<>(options);
-        crashOptions.add("-Dcrash=" + step);
-        try (ChildProcess jvm = startJvm(crashOptions, arguments, directory)) {
-            jvm.readUntil("result crashed");
-        }
-        return arguments;
-    }
-
-    private static ChildProcess startJvm(List<String> options, List<String> arguments, Path directory)
-            throws Exception {
-        List<String> command = ChildProcess.buildJavaCommand(options, BookingApplication.class, arguments);
-        return new ChildProcess(command, directory.resolve("stderr"));
-    }
-
-    @ParameterizedTest
     @CsvSource({
         "xalog.narayana.node-identifier,'',xalog.narayana.node-identifier is missing",
         "xalog.narayana.log-directory,'',xalog.narayana.log-directory is missing",
@@ -365,27 +287,6 @@ class XalogAutoConfigurationTest extends StarterFixture {
             String message = assertThrows(IllegalStateException.class,
                     () -> startContextWith(DbcpPool.class, Map.of("url", postgres.getJdbcUrl())).close()).getMessage();
             assertTrue(message.contains("xalog does not support DBCP") && message.contains("use Agroal"), message);
-        }
-    }
-
-    /** The JVM halts after the prepares, or after the first node's commit. */
-    @ParameterizedTest
-    @CsvSource({"prepare-with-database,0", "commit-with-database,1"})
-    void restartRecoversTheDatabase(String step, long expectedCount, @TempDir Path directory) throws Exception {
-        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB")) {
-            JdbcTemplate observer = new JdbcTemplate(new DriverManagerDataSource(postgres.getJdbcUrl()));
-            createTable(observer.getDataSource());
-            List<String> options = List.of("-Dspring.main.sources=" + ManagedPool.class.getName(), "-Dxa",
-                    "-Durl=" + postgres.getJdbcUrl(), "-DRecoveryEnvironmentBean.periodicRecoveryPeriod=1",
-                    "-DRecoveryEnvironmentBean.recoveryBackoffPeriod=1", "-DJTAEnvironmentBean.orphanSafetyInterval=1");
-            List<String> arguments = crashDuringBooking(step, options, directory);
-            assertEquals(1, observer.queryForList("TABLE pg_prepared_xacts").size());
-            try (ChildProcess jvm = startJvm(options, arguments, directory)) {
-                waitUntil("no branch is in doubt", () -> observer.queryForList("TABLE pg_prepared_xacts").isEmpty());
-                assertEquals(expectedCount, observer.queryForList("TABLE bookings").size());
-                assertCounters(step, 5 - expectedCount, 100 * expectedCount);
-                jvm.checkIsAlive();
-            }
         }
     }
 
@@ -413,7 +314,7 @@ class XalogAutoConfigurationTest extends StarterFixture {
         }
     }
 
-    private static void createTable(DataSource pool) throws SQLException {
+    static void createTable(DataSource pool) throws SQLException {
         try (Connection connection = pool.getConnection(); Statement statement = connection.createStatement()) {
             statement.execute("CREATE TABLE bookings (id text, status text)");
         }
@@ -488,32 +389,6 @@ class XalogAutoConfigurationTest extends StarterFixture {
                         () -> child.run(buildArguments(Map.of())).close()).getMessage();
                 assertTrue(message.contains("would commit outside"), message);
             }
-        }
-    }
-
-    private ChildProcess startClosingJvm(Class<?> beanClass, Path directory) throws Exception {
-        String identifier = beanClass.getSimpleName();
-        List<String> options = List.of("-Dexit", "-Dspring.main.sources=" + beanClass.getName(),
-                "-DCoreEnvironmentBean.nodeIdentifier=" + identifier,
-                "-DJTAEnvironmentBean.xaRecoveryNodes=" + identifier);
-        return startJvm(options, buildJvmArguments(identifier), directory);
-    }
-
-    /** The check of ScopedDataSource fails the startup. */
-    @ParameterizedTest
-    @ValueSource(classes = {Object.class, OwnManager.class, ScopedDataSource.class})
-    void jvmExitsAfterItsContextHasClosed(Class<?> beanClass, @TempDir Path directory) throws Exception {
-        try (ChildProcess jvm = startClosingJvm(beanClass, directory)) {
-            List<String> expectedResults = beanClass == ScopedDataSource.class ? List.of() : List.of("closed");
-            assertEquals(expectedResults,
-                    assertTimeoutPreemptively(Duration.ofMinutes(2), () -> jvm.readRemainingLines("result ")));
-        }
-    }
-
-    @Test
-    void beanMayRemoveItsRecoveryHelperWhileTheContextCloses(@TempDir Path directory) throws Exception {
-        try (ChildProcess jvm = startClosingJvm(RemovedHelper.class, directory)) {
-            assertEquals("removed", jvm.readUntil("result "));
         }
     }
 

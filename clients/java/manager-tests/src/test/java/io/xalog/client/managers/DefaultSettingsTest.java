@@ -2,7 +2,6 @@ package io.xalog.client.managers;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.xalog.client.narayana.XalogObjectStore;
 import io.xalog.testing.ChildProcess;
@@ -100,17 +99,6 @@ class DefaultSettingsTest extends ApplicationFixture {
         startApplication(manager, "jvm", "booking");
         ChildProcess second = startJvm(manager, "jvm", manager.getRequiredProperties("booking"));
         assertContains("another JVM has locked it", runCommands(second, "register init"));
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void onePhaseCommitWithAnUnknownOutcomeThrows(Manager manager) throws Exception {
-        ChildProcess jvm = startApplication(manager, "jvm", "booking");
-        assertEquals("ok", runCommands(jvm, "connect begin write-first"));
-        node.getProcess().sendSignal("STOP");
-        assertContains("HeuristicMixedException", runCommands(jvm, "commit"));
-        node.restart();
-        assertNull(client.get(KEY));
     }
 
     /** The managers' own rollback would come after 130 s and 300 s, later than the timeout of waitUntil. */

@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.xalog.client.NodeFixture;
 import io.xalog.testing.ChildProcess;
 import java.util.List;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the table of {@link ErrorCodeProcess}. */
+@Order(2)
 class ErrorCodeTest extends NodeFixture {
     @ParameterizedTest
     @EnumSource

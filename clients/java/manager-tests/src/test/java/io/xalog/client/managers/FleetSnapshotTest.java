@@ -31,9 +31,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Snapshots of two groups under both kinds of JTA commit, while a branch is in doubt, and leaders and JVMs die. */
+@Order(2)
 class FleetSnapshotTest extends NodeFixture {
     private static final int SNAPSHOTS_PER_FAULT = 25;
     private static final int FAULT_COUNT = Integer.getInteger("xalog.test.snapshotCount", 75) / SNAPSHOTS_PER_FAULT;

@@ -9,6 +9,7 @@ import io.xalog.testing.ChildProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Stops a busy application with SIGTERM and SIGKILL in turn, in half of the rounds while a node is down.
  * The system property xalog.stopCount makes it longer.
  */
+@Order(2)
 class StopUnderLoadTest extends ParticipantsFixture {
     private static final int STOP_COUNT = Integer.getInteger("xalog.stopCount", 4);
     private static final int BOOKINGS_BEFORE_STOP = 500;

@@ -50,7 +50,7 @@ import org.springframework.transaction.annotation.Transactional;
 /**
  * Runs seeded programs with the starter, whose slots are in xalog, and with JpaTransactionManager, whose slots are in
  * the database. Both must fail or succeed together, and store the same values. Most programs misuse JPA on purpose.
- * The module spring-boot-4-tests runs this package too. Another range of seeds is
+ * The module spring-boot-4-tests runs it too. Another range of seeds is
  * {@code -Dcomparison.firstSeed=N -Dcomparison.programCount=N}.
  */
 class JpaComparisonTest {
@@ -195,6 +195,10 @@ class JpaComparisonTest {
                 .formatted(seed, program, expected, jpaFailure, actual, starterFailure);
     }
 
+    String getExpectedBootVersionPrefix() {
+        return "3.";
+    }
+
     @Test
     void entitiesBehaveAsUnderJpaTransactionManager(@TempDir Path directory) throws Exception {
         // An inner transaction may wait for a row lock of its suspended outer one. No other thread takes a lock.
@@ -213,7 +217,7 @@ class JpaComparisonTest {
                         "xalog.nodes.conflicts.endpoint=" + conflicts.getEndpoint(),
                         "xalog.nodes.conflicts.store-id=" + conflictClient.getStoreId(),
                         "xalog.nodes.conflicts.lock-timeout=1ms")) {
-            assertTrue(SpringBootVersion.getVersion().startsWith(System.getProperty("comparison.bootVersion", "3.")));
+            assertTrue(SpringBootVersion.getVersion().startsWith(getExpectedBootVersionPrefix()));
             assertInstanceOf(JpaTransactionManager.class, jpaContext.getBean(PlatformTransactionManager.class));
             jpaContext.getBean(JdbcTemplate.class).execute(Orders.SCHEMA_SQL);
             List<String> differences = new ArrayList<>();

@@ -3,8 +3,11 @@ package io.xalog.spring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.spring.JpaConfigurations.BookingRow;
+import io.xalog.spring.JpaConfigurations.Shipment;
+import jakarta.persistence.OptimisticLockException;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Status;
 import jakarta.transaction.TransactionManager;
@@ -116,6 +119,17 @@ class CompletionHookTest extends EntityFixture {
             bookWithEntity(request);
         }));
         assertOutcome(1, "booked");
+    }
+
+    @Test
+    void outdatedVersionAtTheCommitRollsBackTheBooking() throws Throwable {
+        runJpaRequest(request -> {
+            Shipment shipment = request.manager().find(Shipment.class, 1);
+            plainTemplate.update("UPDATE shipments SET version = 1");
+            assertTrue(assertThrows(UnexpectedRollbackException.class, () -> bookSlot(request, () -> shipment.weight++))
+                    .contains(OptimisticLockException.class));
+        });
+        assertOutcome(0, "new");
     }
 
     private void bookInBeforeCompletion(Request request) {

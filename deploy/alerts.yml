@@ -146,6 +146,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} delays new branches"
           description: The log, checkpoints or cleaning cannot keep up with the writes.
+      - alert: XalogCleanerSweepsOften
+        expr: rate(xalog_cleaner_sweep_seconds_total[3h]) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} spends most of its cleaner's time reading the index"
+          description: Cleaning falls behind at twice this load. Give the node more free space for its marks, a faster disk or an idle core.
       - alert: XalogOverloaded
         expr: >-
           max_over_time(xalog_overload_limit{limit!~"client_concurrency|storage"}[5m]) > 0

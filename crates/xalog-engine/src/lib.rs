@@ -40,6 +40,7 @@ pub use background::{
     scrub::scrub_files,
     scrub_position::{ScrubPosition, ScrubbedFile},
 };
+pub use cleaner::MARK_FILE_NAME;
 pub use engine::Engine;
 pub use error::{Failure, StoreError};
 pub use format::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, branch_id::BranchId, records};

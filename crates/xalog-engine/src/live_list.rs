@@ -22,12 +22,13 @@ pub const LIVE_LIST_SEGMENT_HORIZON: u64 = u64::MAX;
 pub fn write_live_lists(
     directory: &Arc<LogDirectory>,
     horizon: u64,
-    lists: impl Iterator<Item = (SegmentId, Vec<u32>)>,
+    lists: impl Iterator<Item = Result<(SegmentId, Vec<u32>), LogError>>,
 ) -> Result<(SegmentId, u32, SegmentSummary), LogError> {
     let mut writer = SealedWriter::create(directory)?;
     let list_segment = writer.get_segment();
     // The segment's own, empty list identifies it within its first block.
-    for (segment, mut offsets) in [(list_segment, Vec::new())].into_iter().chain(lists) {
+    for list in [Ok((list_segment, Vec::new()))].into_iter().chain(lists) {
+        let (segment, mut offsets) = list?;
         offsets.sort_unstable();
         for index in (1..offsets.len()).rev() {
             offsets[index] -= offsets[index - 1];
@@ -156,7 +157,7 @@ mod tests {
         let engine = Engine::open(environment, data_directory, EngineOptions::default(), &progress).unwrap();
         let (directory, segment) = (engine.get_log().get_directory(), SegmentId::from_head_number(1));
         let [older, newer] = [(10, vec![100, 200]), (20, vec![100])].map(|(horizon, offsets)| {
-            write_live_lists(directory, horizon, [(segment, offsets)].into_iter()).unwrap().0
+            write_live_lists(directory, horizon, [Ok((segment, offsets))].into_iter()).unwrap().0
         });
         for list_segments in [[older, newer], [newer, older]] {
             let mut reader = LiveListReader::open(directory, list_segments.into_iter()).unwrap();

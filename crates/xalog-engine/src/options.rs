@@ -158,8 +158,7 @@ impl EngineOptions {
         }
     }
 
-    /// The memory limit of one sweep's [`crate::state::liveness::SegmentMarks`]. It is proportional to the cache, so
-    /// that sweeps cost the same for each copied row at one ratio of data to memory.
+    /// The memory limit of one sweep's [`crate::state::liveness::SegmentMarks`]. Further ones are spilled.
     pub(crate) fn get_mark_bytes(&self) -> usize {
         self.cache_size / 16
     }

@@ -439,7 +439,7 @@ impl Staging {
         let incomplete_path = self.get_incomplete_path();
         let names: BTreeSet<&str> = installation.file_set.files.iter().map(|file| &*file.name).collect();
         self.delete_files_in(&self.files.index_directory, |_, name| {
-            is_table_file_name(name) && !names.contains(name)
+            (is_table_file_name(name) && !names.contains(name)) || name == xalog_engine::MARK_FILE_NAME
         })?;
         ignore_not_found(self.get_file_system().remove_file(&incomplete_path))
             .with_path(IoAction::Delete, &incomplete_path)?;

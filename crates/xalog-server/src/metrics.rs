@@ -147,6 +147,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         cleaned_segments_total = status.cleaned_segment_count, "Segments that the cleaner has emptied";
         cleaner_written_bytes_total = status.cleaner_written_bytes, "Live bytes that the cleaner has copied";
         cleaner_sweeps_total = status.index_sweep_count, "Sequential reads of the whole index by the cleaner";
+        cleaner_sweep_seconds_total = status.sweep_time.as_secs_f64(), "Duration of the finished sweeps, during which no segment is cleaned";
         cleaner_lookups_total = status.cleaner_lookup_count, "Keys that the cleaner has looked up singly";
         throttled = u8::from(status.is_throttled), "1 while new branches are slowed for the log or background work to catch up";
         throttles_total = status.throttle_count, "Times that throttling began";

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
+    path::Path,
     sync::Arc,
     time::Duration,
 };
@@ -16,6 +17,7 @@ use xalog_log::{Batch, ChecksumSeed, IoAction, Location, LogError, Record, Segme
 use xalog_platform::file_system::ReadMode;
 
 use super::{
+    mark_file::load_marks,
     output::{DecisionRetention, Output},
     plan::PassPlan,
     tuning::{MAX_LOOKUP_ROW_COUNT, MAX_SMALL_BATCH_LENGTH, MAX_UNDECIDED_DELETE_BYTES, MIN_PAUSE},
@@ -72,6 +74,7 @@ pub struct Copier<'a> {
     store: StoreView<'a>,
     plan: &'a PassPlan,
     large_batch_lock: &'a Mutex<()>,
+    mark_path: &'a Path,
     pub output: Output<'a>,
     /// The victims that are copied or being copied. Only they are certain to go with this pass.
     copied_count: usize,
@@ -94,11 +97,17 @@ pub struct Copier<'a> {
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(store: StoreView<'a>, plan: &'a PassPlan, large_batch_lock: &'a Mutex<()>) -> Self {
+    pub fn new(
+        store: StoreView<'a>,
+        plan: &'a PassPlan,
+        large_batch_lock: &'a Mutex<()>,
+        mark_path: &'a Path,
+    ) -> Self {
         Self {
             store,
             plan,
             large_batch_lock,
+            mark_path,
             output: Output::new(store.log.get_directory(), plan.start.horizon),
             copied_count: 0,
             min_horizon: 0,
@@ -150,7 +159,13 @@ impl<'a> Copier<'a> {
         self.copied_count += 1;
         self.min_horizon = self.plan.get_min_horizon(self.copied_count);
         self.liveness = self.store.state.segments.lock().liveness.start_copy(victim);
-        self.liveness.sort_offsets();
+        self.liveness.prepare_queries(|marks| {
+            load_marks(self.store, self.mark_path, marks)
+                .inspect_err(
+                    |error| tracing::warn!(%error, %victim, "the cleaner will look up the keys instead"),
+                )
+                .ok()
+        });
         let damaged = |error| CopyError::DamagedVictim(victim, error);
         // Declared before the reader, whose buffer keeps its size to the end of the victim.
         let mut large_batch_guard = None;

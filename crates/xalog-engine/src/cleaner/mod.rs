@@ -7,6 +7,7 @@
 
 mod copy;
 mod full_volume;
+mod mark_file;
 mod output;
 mod plan;
 mod planner;
@@ -17,7 +18,12 @@ mod tuning;
 mod unreadable_victims;
 mod usage;
 
-use std::{collections::BTreeSet, ops::Range, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -27,6 +33,7 @@ use xalog_platform::thread_priority::ThreadPriority;
 use self::{
     copy::{Copier, CopyError},
     full_volume::VolumeState,
+    mark_file::{get_mark_path, remove_mark_file},
     plan::PassPlan,
     planner::Work,
     policy::{CleaningMode, compute_space_pressure},
@@ -35,7 +42,7 @@ use self::{
     tuning::REPLANNING_FREE_SHARE,
     unreadable_victims::UnreadableVictims,
 };
-pub use self::{tuning::THREAD_COUNT, usage::measure_space};
+pub use self::{mark_file::MARK_FILE_NAME, tuning::THREAD_COUNT, usage::measure_space};
 use crate::{
     background::trigger::{Trigger, answer_requests},
     checkpoint::{Checkpointer, STORAGE_FULL_RETRY_INTERVAL},
@@ -64,6 +71,8 @@ pub struct Cleaner {
     unbound_segments: Mutex<BTreeSet<SegmentId>>,
     backlog: Mutex<Option<Backlog>>,
     last_sweep_times: Mutex<Option<Range<Instant>>>,
+    /// False from the start, because an earlier process may have left the file.
+    is_mark_file_removed: AtomicBool,
     /// Since when deletes are refused for lack of space, and no pass, merge or checkpoint can free any.
     stall_start_time: Mutex<Option<Instant>>,
     unreadable_victims: UnreadableVictims,
@@ -175,7 +184,10 @@ impl Cleaner {
                 .map_err(|_| StoreError::TableDamaged("cleaning is paused until the repair ends".into()))?;
             let volume = allocation_guard.as_ref().map(|_| VolumeState::inspect_volume(store, checkpointer));
             let result = match self.plan_work(store, checkpointer, mode, volume.transpose()?, !has_swept) {
-                None => Ok(has_swept),
+                None => {
+                    self.remove_unused_marks(store, checkpointer);
+                    Ok(has_swept)
+                }
                 Some(Work::Pass(plan)) => {
                     let _planning_guard = (!store.permits_concurrent_passes()).then_some(planning_guard);
                     self.run_pass(store, checkpointer, &plan).await.map(|()| true)
@@ -198,6 +210,18 @@ impl Cleaner {
         }
     }
 
+    /// The caller holds `planning_lock`, so no sweep runs.
+    fn remove_unused_marks(&self, store: StoreView<'_>, checkpointer: &Checkpointer) {
+        let is_in_use = || {
+            let table = store.state.segments.lock();
+            table.liveness.has_spilled_marks() || table.has_busy_segments()
+        };
+        if !self.is_mark_file_removed.load(Ordering::Relaxed) && !is_in_use() {
+            self.is_mark_file_removed.store(true, Ordering::Relaxed);
+            remove_mark_file(store, &get_mark_path(&checkpointer.index_directory));
+        }
+    }
+
     async fn run_sweep(
         &self,
         store: StoreView<'_>,
@@ -205,11 +229,12 @@ impl Cleaner {
         plan: &SweepPlan,
     ) -> Result<(), StoreError> {
         let start_time = Instant::now();
+        self.is_mark_file_removed.store(false, Ordering::Relaxed);
         let result = plan.run_sweep(store, checkpointer).await;
         *self.last_sweep_times.lock() = Some(start_time..Instant::now());
         let mut table = store.state.segments.lock();
         plan.list_reserved_segments().for_each(|segment| table.release_segment(segment));
-        result.inspect(|()| store.counters.add_index_sweep())
+        result.inspect(|()| store.counters.add_index_sweep(start_time.elapsed()))
     }
 
     async fn run_pass(
@@ -218,7 +243,7 @@ impl Cleaner {
         checkpointer: &Checkpointer,
         plan: &PassPlan,
     ) -> Result<(), StoreError> {
-        let result = match self.clean_victims(store, &checkpointer.trigger, plan).await {
+        let result = match self.clean_victims(store, checkpointer, plan).await {
             Err(CopyError::DamagedVictim(_, error)) if error.is_resource_exhausted() => Err(error.into()),
             Err(CopyError::DamagedVictim(_, error)) if store.repair_from_follower(&error).await => Ok(()),
             result => result,
@@ -243,10 +268,11 @@ impl Cleaner {
     async fn clean_victims(
         &self,
         store: StoreView<'_>,
-        checkpoint_trigger: &Trigger,
+        checkpointer: &Checkpointer,
         plan: &PassPlan,
     ) -> Result<(), CopyError> {
-        let mut copier = Copier::new(store, plan, &self.large_batch_lock);
+        let mark_path = get_mark_path(&checkpointer.index_directory);
+        let mut copier = Copier::new(store, plan, &self.large_batch_lock, &mark_path);
         for victim in &plan.victims {
             copier.copy_victim(*victim).await?;
             // The estimate was low. The remaining victims are left for another pass.
@@ -270,7 +296,7 @@ impl Cleaner {
             table.set_availability(output.segment, Availability::Busy);
         }
         store.environment.yield_at("cleaner.after_publish").await;
-        let swapper = Swapper::new(store, checkpoint_trigger, &victims, plan.start.generation);
+        let swapper = Swapper::new(store, &checkpointer.trigger, &victims, plan.start.generation);
         let result = swapper.swap_locations(&output.relocations).await;
         let superseded_bytes = result.inspect_err(|_| {
             let mut table = store.state.segments.lock();

@@ -11,8 +11,8 @@ use super::{
     policy::{Candidate, CleaningMode, Policy, compute_allowed_dead_bytes, compute_max_log_bytes},
     sweep::SweepPlan,
     tuning::{
-        FREE_BYTES_PER_RETIRED_BYTE, MIN_FREE_SEGMENT_COUNT_FOR_REWRITE, MIN_PACE_FACTOR,
-        MIN_PACED_WRITE_RATE, UNPACED_RATIO, UNPACED_SLACK,
+        FREE_BYTES_PER_RETIRED_BYTE, MARK_FILE_SPACE_DIVISOR, MIN_FREE_SEGMENT_COUNT_FOR_REWRITE,
+        MIN_OVERWRITE_LIMIT, MIN_PACE_FACTOR, MIN_PACED_WRITE_RATE, UNPACED_RATIO, UNPACED_SLACK,
     },
     usage::{SpaceUsage, get_min_horizon, measure_segments},
 };
@@ -109,6 +109,16 @@ impl Cleaner {
             return None;
         }
 
+        // Spilled marks last for hours, and their file takes space.
+        let max_overwrite_bytes = store.options.get_mark_bytes().max(MIN_OVERWRITE_LIMIT);
+        if !has_other_work
+            && table.liveness.has_spilled_marks()
+            && (table.liveness.measure_overwrites() > max_overwrite_bytes
+                || volume.as_ref().is_some_and(VolumeState::is_stalled))
+        {
+            table.liveness = LivenessTracker::default();
+        }
+
         let retired: BTreeSet<SegmentId> = table.retired.iter().copied().collect();
         for segment in Vec::from_iter(manifest.segments.list_difference(&table.segments)) {
             // A head segment that holds only markers has no entry yet.
@@ -128,6 +138,7 @@ impl Cleaner {
             output_size,
             index_size: store.state.index.measure_key_space(ROW_SPACE),
             mark_bytes: store.options.get_mark_bytes(),
+            mark_file_bytes: free_bytes / MARK_FILE_SPACE_DIVISOR,
             always_writes_live_lists: store.options.always_writes_live_lists,
             damaged_segments,
         };

@@ -80,6 +80,8 @@ pub struct Policy {
     pub output_size: u64,
     pub index_size: KeySpaceSize,
     pub mark_bytes: usize,
+    /// For the marks beyond `mark_bytes`.
+    pub mark_file_bytes: u64,
     pub always_writes_live_lists: bool,
     /// No pass can copy these. A live list needs only the index, so their horizons can still advance.
     pub damaged_segments: Vec<Candidate>,
@@ -190,7 +192,10 @@ impl Policy {
         writes_live_lists: bool,
     ) -> Option<SweepPlan> {
         let row_size = self.space.live_bytes / self.index_size.entry_count.max(1);
-        let markable_bytes = (self.mark_bytes / MARK_BYTES) as u64 * row_size.max(1);
+        let spilled_count =
+            (self.index_size.entry_count / ENTRIES_PER_MARK).min(self.mark_file_bytes / MARK_BYTES as u64);
+        let max_mark_count = (self.mark_bytes / MARK_BYTES).max(spilled_count as usize);
+        let markable_bytes = max_mark_count as u64 * row_size.max(1);
         let limit_kept_bytes = |max_bytes: u64| {
             let mut kept_bytes = 0;
             move |candidate: &&Candidate| {
@@ -226,7 +231,16 @@ impl Policy {
                 is_damaged: self.damaged_segments.iter().any(|damaged| damaged.segment == segment),
             });
         let min_target_count = victims.len() + usize::from(!listed_segments.is_empty());
-        (min_target_count > 0).then(|| SweepPlan { targets: targets.collect(), min_target_count })
+        (min_target_count > 0).then(|| SweepPlan {
+            targets: targets.collect(),
+            min_target_count,
+            max_mark_count,
+            max_file_bytes: if max_mark_count * MARK_BYTES > self.mark_bytes {
+                self.mark_file_bytes
+            } else {
+                0
+            },
+        })
     }
 }
 

@@ -39,7 +39,15 @@ pub const MAX_VICTIM_COUNT: usize = 8;
 pub const LOOKUP_READ_AMPLIFICATION: u64 = 16;
 /// Marks are discarded early if better victims would save this multiple of the bytes that a sweep reads.
 pub const MIN_SWEEP_GAIN_FACTOR: u64 = 4;
-/// Row counts are estimates, so a sweep starts with targets for this multiple of its memory limit.
+/// A sweep marks at least one value for this many entries that it reads, whatever the memory.
+pub const ENTRIES_PER_MARK: u64 = 32;
+/// The marks beyond the memory limit take at most the free space divided by this.
+pub const MARK_FILE_SPACE_DIVISOR: u64 = 16;
+/// Spilled marks are discarded once the record of later overwrites exceeds this, or the marks' memory limit.
+pub const MIN_OVERWRITE_LIMIT: usize = 16 << 20;
+/// A segment of live lists ends after this many offsets, at about the size of other segments.
+pub const MAX_LISTED_OFFSET_COUNT: usize = 32 << 20;
+/// Row counts are estimates, so a sweep starts with targets for this multiple of its limit.
 pub const TARGET_SURPLUS_FACTOR: u64 = 3;
 /// A sweep that only advances horizons waits for up to this multiple of the previous sweep's duration.
 pub const HORIZON_SWEEP_DELAY_FACTOR: f64 = 16.0;

@@ -18,6 +18,7 @@ use std::{
 
 use foldhash::fast::FixedState;
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use xalog_log::SegmentId;
 
 use crate::format::keys::ROW_SPACE;
@@ -45,7 +46,7 @@ impl UnlocatedKeys {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Mark {
     offset: u32,
     /// From [`SegmentMarks::base_version`], or `u32::MAX` if it does not fit.
@@ -61,9 +62,21 @@ pub enum Liveness {
     Unknown,
 }
 
+/// Some marks of one segment, in the cleaner's mark file.
+#[derive(Clone, Copy)]
+pub struct MarkExtent {
+    pub offset: u64,
+    pub length: u32,
+    pub checksum: u32,
+}
+
 /// The result of a sweep for one segment.
+#[derive(Clone)]
 pub struct SegmentMarks {
     marks: Vec<Mark>,
+    /// Of the further marks, which must be loaded before any query.
+    extents: Vec<MarkExtent>,
+    spilled_count: usize,
     /// The sequence number of the segment's first prepare record. Other records state their versions.
     base_version: u64,
     /// Of the prepare records that were in doubt when tracking started.
@@ -73,7 +86,7 @@ pub struct SegmentMarks {
 impl SegmentMarks {
     pub fn new(base_version: u64, mut in_doubt_offsets: Vec<u32>) -> Self {
         in_doubt_offsets.sort_unstable();
-        Self { marks: Vec::new(), base_version, in_doubt_offsets }
+        Self { marks: Vec::new(), extents: Vec::new(), spilled_count: 0, base_version, in_doubt_offsets }
     }
 
     /// Returns the bytes that it allocated.
@@ -90,11 +103,43 @@ impl SegmentMarks {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.marks.capacity() * MARK_BYTES
+        self.marks.capacity() * MARK_BYTES + size_of_val(&*self.extents)
+    }
+
+    /// The spilled ones included.
+    pub fn get_mark_count(&self) -> usize {
+        self.marks.len() + self.spilled_count
+    }
+
+    pub fn has_resident_marks(&self) -> bool {
+        !self.marks.is_empty()
+    }
+
+    pub fn encode_resident_marks(&self) -> Vec<u8> {
+        postcard::to_allocvec(&self.marks).expect("encoding into memory cannot fail")
+    }
+
+    /// `extent` has the result of [`Self::encode_resident_marks`].
+    pub fn replace_with_extent(&mut self, extent: MarkExtent) {
+        self.spilled_count += mem::take(&mut self.marks).len();
+        self.extents.push(extent);
+    }
+
+    /// The caller passes the bytes of each to [`Self::add_encoded_marks`].
+    pub fn take_extents(&mut self) -> Vec<MarkExtent> {
+        self.marks.reserve_exact(self.spilled_count);
+        mem::take(&mut self.extents)
+    }
+
+    pub fn add_encoded_marks(&mut self, bytes: &[u8]) {
+        let marks: Vec<Mark> = postcard::from_bytes(bytes).expect("encode_resident_marks made the bytes");
+        self.spilled_count -= marks.len();
+        self.marks.extend(marks);
     }
 
     /// In any order.
     pub fn list_offsets(&self) -> Vec<u32> {
+        assert_eq!(self.spilled_count, 0, "a live list would lack the spilled marks");
         self.marks.iter().map(|mark| mark.offset).collect()
     }
 }
@@ -115,7 +160,9 @@ impl LivenessCursor {
     }
 
     /// Apart from [`LivenessTracker::start_copy`], so that it does not run under the segment table's lock.
-    pub fn sort_offsets(&mut self) {
+    /// `load_marks` adds the spilled marks. If it returns `None`, the victim counts as unmarked.
+    pub fn prepare_queries(&mut self, load_marks: impl FnOnce(SegmentMarks) -> Option<SegmentMarks>) {
+        self.remaining = self.remaining.take().and_then(load_marks);
         self.remaining.iter_mut().for_each(|segment| segment.marks.sort_unstable_by_key(|mark| !mark.offset));
         self.dead_offsets.sort_unstable_by_key(|offset| !offset);
     }
@@ -128,7 +175,7 @@ impl LivenessCursor {
         value_offset: u32,
         stated_version: Option<u64>,
     ) -> Liveness {
-        let Some(SegmentMarks { marks, base_version, in_doubt_offsets }) = &mut self.remaining else {
+        let Some(SegmentMarks { marks, base_version, in_doubt_offsets, .. }) = &mut self.remaining else {
             return Liveness::Unknown;
         };
         while marks.pop_if(|mark| mark.offset < value_offset).is_some() {}
@@ -181,6 +228,20 @@ impl LivenessTracker {
         self.segments.get(&segment).is_some_and(|tracked| tracked.marks.is_some())
     }
 
+    pub fn has_spilled_marks(&self) -> bool {
+        self.segments
+            .values()
+            .filter_map(|tracked| tracked.marks.as_ref())
+            .any(|marks| marks.spilled_count > 0)
+    }
+
+    /// The memory for the overwrites since the sweep, which grows for as long as its marks last.
+    pub fn measure_overwrites(&self) -> usize {
+        let offset_count: usize = self.segments.values().map(|tracked| tracked.dead_offsets.capacity()).sum();
+        let key_count = self.unlocated_keys.0.as_ref().map_or(0, |keys| keys.read().capacity());
+        (offset_count + key_count) * size_of::<u32>()
+    }
+
     pub fn add_dead_offset(&mut self, segment: SegmentId, offset: u32) {
         self.segments.entry(segment).and_modify(|tracked| tracked.dead_offsets.push(offset));
     }
@@ -229,7 +290,7 @@ mod tests {
         marks.add_mark(20, 100 + (1 << 32));
         marks.add_mark(10, 98 + (1 << 32));
         let mut cursor = LivenessCursor { remaining: Some(marks), ..LivenessCursor::default() };
-        cursor.sort_offsets();
+        cursor.prepare_queries(Some);
         assert_eq!(
             [10, 20].map(|offset| cursor.find_liveness(&[ROW_SPACE], 0, offset, None)),
             [Liveness::Live { version: 98 + (1 << 32) }, Liveness::Unknown]

@@ -28,6 +28,7 @@ pub(crate) struct Counters {
     pub(super) cleaned_segment_count: AtomicU64,
     pub(super) cleaner_written_bytes: AtomicU64,
     pub(super) index_sweep_count: AtomicU64,
+    pub(super) sweep_time_ms: AtomicU64,
     pub(super) cleaner_lookup_count: AtomicU64,
 }
 
@@ -72,7 +73,8 @@ impl Counters {
         self.cleaned_segment_count.fetch_add(count as u64, Ordering::Relaxed);
     }
 
-    pub fn add_index_sweep(&self) {
+    pub fn add_index_sweep(&self, duration: Duration) {
+        self.sweep_time_ms.fetch_add(duration.as_millis() as u64, Ordering::Relaxed);
         self.index_sweep_count.fetch_add(1, Ordering::Relaxed);
     }
 

@@ -1,4 +1,4 @@
-//! The generator's stores are valid, and stay so through the cleaner and a rebuild.
+//! The generator's stores are valid, and stay so through a rebuild and a cleaner that has little memory.
 
 use std::{path::Path, sync::Arc};
 
@@ -10,7 +10,7 @@ use xalog_engine::{
     },
 };
 use xalog_platform::{
-    simulated_disk::{IoKind, SimulatedDisk},
+    simulated_disk::{Fault, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
 };
 use xalog_proto::BranchState;
@@ -86,4 +86,55 @@ async fn a_start_reads_no_more_files_in_a_larger_store() {
         counts.push(count_reads() - earlier_count);
     }
     assert!(counts[1] <= counts[0], "{counts:?}");
+}
+
+/// A sweep's marks take more than twice the memory limit of 8 KiB.
+async fn open_store_with_little_memory(has_deletes: bool) -> (TestNode, StoreShape) {
+    let options = EngineOptions { cache_size: 128 << 10, is_cleaner_enabled: false, ..get_small_options() };
+    let shape = StoreShape { has_deletes, ..StoreShape::from_rows(120_000, 9, 1, 8 << 10) };
+    (TestNode::open(generate_disk(&options, &shape).await, options), shape)
+}
+
+async fn check_row_sample(node: &TestNode, shape: &StoreShape) {
+    for row_number in (0..shape.segment_count * shape.values_per_segment).step_by(37) {
+        let expected = (row_number < shape.get_row_count()).then(|| vec![0]);
+        assert_eq!(read_row(node, shape, row_number).await, expected, "row {row_number}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_number_of_sweeps_does_not_depend_on_the_memory_for_marks() {
+    for has_deletes in [false, true] {
+        let (node, shape) = open_store_with_little_memory(has_deletes).await;
+        node.engine.clean_log().await.unwrap();
+        let status = node.engine.get_status();
+        // With 1,024 marks each, the victims alone would take 100 sweeps.
+        assert!(status.index_sweep_count <= if has_deletes { 64 } else { 32 }, "{status:?}");
+        assert!(status.cleaned_segment_count > shape.segment_count / 2, "{status:?}");
+        assert!(status.cleaner_lookup_count < shape.get_row_count() / 20, "{status:?}");
+        check_row_sample(&node, &shape).await;
+        let node = node.rebuild().await;
+        check_row_sample(&node, &shape).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_writes_and_damage_of_the_mark_file_lose_no_row() {
+    let (node, shape) = open_store_with_little_memory(false).await;
+    let path = Path::new("/data/index/marks");
+    node.disk.schedule_fault(Fault { skip_count: 30, ..Fault::fail_next(IoKind::Write, "marks") });
+    let damage_marks = async {
+        for _ in 0..8 {
+            let mut hold = node.scheduler.hold_point("cleaner.after_copy");
+            hold.wait_until_reached().await;
+            (0..node.disk.read_file(path).len() as u64)
+                .step_by(500)
+                .for_each(|offset| node.disk.flip_bit(path, offset, 0));
+        }
+    };
+    tokio::join!(node.engine.clean_log(), damage_marks).0.unwrap();
+    assert_eq!(node.disk.take_injected_faults().len(), 1);
+    assert!(node.engine.get_status().cleaner_lookup_count > 0);
+    assert!(!node.disk.list_files("/data/index").contains(&path.into()));
+    check_row_sample(&node.rebuild().await, &shape).await;
 }

@@ -36,6 +36,8 @@ tests:
       - {series: 'xalog_committed_branches_total{instance="contended"}', values: 0+100000x40}
       - {series: 'xalog_cleaner_sweep_seconds_total{instance="healthy"}', values: 0+6x40}
       - {series: 'xalog_cleaner_sweep_seconds_total{instance="sweeping"}', values: 0+600x40}
+      - {series: 'xalog_index_filter_evictions_total{instance="healthy"}', values: 0+60x40}
+      - {series: 'xalog_index_filter_evictions_total{instance="evicting"}', values: 0+60000x40}
       - {series: 'xalog_throttled{instance="healthy"}', values: 0x40}
       - {series: 'xalog_throttled{instance="throttled"}', values: 1x40}
       - {series: 'xalog_request_errors_total{instance="healthy",code="OVERLOADED"}', values: 0x40}
@@ -110,6 +112,7 @@ tests:
           - {labels: '{alertname="XalogLockConflicts",instance="contended"}', value: 1}
           - {labels: '{alertname="XalogCongested",instance="contended"}', value: 1}
           - {labels: '{alertname="XalogCleanerSweepsOften",instance="sweeping"}', value: 1}
+          - {labels: '{alertname="XalogCacheTooSmall",instance="evicting"}', value: 1}
           - {labels: '{alertname="XalogThrottled",instance="throttled"}', value: 1}
           - {labels: '{alertname="XalogOverloaded",instance="overloaded",limit="branch_memory"}', value: 1}
           - {labels: '{alertname="XalogCorruption",instance="misread"}', value: 1}

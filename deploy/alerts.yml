@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} spends most of its cleaner's time reading the index"
           description: Cleaning falls behind at twice this load. Give the node more free space for its marks, a faster disk or an idle core.
+      - alert: XalogCacheTooSmall
+        expr: rate(xalog_index_filter_evictions_total[10m]) > 100
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep the filters of its index in memory"
+          description: Each cold row costs further disk reads. Give the node more memory, and raise or remove --cache-size.
       - alert: XalogOverloaded
         expr: >-
           max_over_time(xalog_overload_limit{limit!~"client_concurrency|storage"}[5m]) > 0

@@ -62,6 +62,8 @@ pub struct EngineOptions {
     pub segment_size: u64,
     /// Memory for the index and for small values. The operating system caches the rest.
     pub cache_size: usize,
+    /// See [`xalog_index::IndexOptions::extra_filter_bytes`]. `xalog serve` sets it unless it has `--cache-size`.
+    pub extra_filter_bytes: usize,
     /// See [`xalog_index::IndexOptions::has_fixed_shares`].
     pub has_fixed_cache_shares: bool,
     /// Discards outcomes after this running time, which limits the idempotence of decisions to it. It
@@ -120,6 +122,7 @@ impl Default for EngineOptions {
         Self {
             segment_size: xalog_log::LogOptions::default().segment_size,
             cache_size: 256 << 20,
+            extra_filter_bytes: 0,
             has_fixed_cache_shares: false,
             outcome_retention: None,
             ordered_id_retention: Duration::from_secs(30 * 24 * 3600),
@@ -151,6 +154,7 @@ impl EngineOptions {
     pub(crate) fn to_index_options(&self) -> xalog_index::IndexOptions {
         xalog_index::IndexOptions {
             cache_size: self.cache_size - self.get_mark_bytes().saturating_sub(BASE_MARK_BYTES),
+            extra_filter_bytes: self.extra_filter_bytes,
             table_size: self.index_table_size,
             copied_key_space: Some(crate::format::keys::HEURISTIC_SPACE),
             has_fixed_shares: self.has_fixed_cache_shares,

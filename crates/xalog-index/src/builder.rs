@@ -84,7 +84,8 @@ impl IndexBuilder {
         index_options: IndexOptions,
         options: SortOptions,
     ) -> Result<Self, IndexError> {
-        let index_options = IndexOptions { cache_size: 0, sync_interval: u64::MAX, ..index_options };
+        let index_options =
+            IndexOptions { cache_size: 0, extra_filter_bytes: 0, sync_interval: u64::MAX, ..index_options };
         let storage = Storage::new(file_system, directory, index_options);
         for number in storage.list_tables()? {
             storage.remove_table(number)?;

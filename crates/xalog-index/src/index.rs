@@ -53,6 +53,10 @@ pub struct IndexStatistics {
     /// Successful reads from table files, whether the page cache or the device served them.
     pub block_read_count: u64,
     pub cache_bytes: usize,
+    /// The filters and block indexes among those.
+    pub filter_bytes: usize,
+    /// Of filters and block indexes, for lack of memory.
+    pub filter_eviction_count: u64,
     pub memtable_bytes: usize,
 }
 
@@ -123,12 +127,16 @@ impl Index {
     pub fn from_state(
         file_system: Arc<dyn FileSystem>,
         directory: &Path,
-        options: IndexOptions,
+        mut options: IndexOptions,
         state: IndexState,
     ) -> Result<Self, IndexError> {
-        let storage = Storage::new(file_system, directory, options);
         let trees = state.into_trees()?;
         let layout = IndexLayout { trees, active_generation: Generation(1), ..IndexLayout::default() };
+        let files = layout.list_tables().map(|table| &table.file.metadata);
+        options.reserve_filter_share(
+            files.map(|file| u64::from(file.entry_count.saturating_sub(file.outcome_count))).sum(),
+        );
+        let storage = Storage::new(file_system, directory, options);
         let mut catalog = Catalog { next_run_id: layout.list_runs().count() as u64, ..Catalog::default() };
         catalog.register_tables(layout.list_tables());
 
@@ -457,6 +465,7 @@ impl Index {
         drop(catalog);
         let list_files = || layout.list_tables().map(|table| &table.file.metadata);
         let disk_bytes: u64 = list_files().map(|file| file.get_size()).sum();
+        let cache = self.storage.cache.get_statistics();
         IndexStatistics {
             table_count: list_files().count(),
             damaged_table_count: layout.list_tables().filter(|table| table.file.is_damaged()).count(),
@@ -467,7 +476,9 @@ impl Index {
             obsolete_bytes: total_bytes - disk_bytes,
             written_bytes: self.storage.written_bytes.load(Ordering::Relaxed),
             block_read_count: self.storage.block_read_count.load(Ordering::Relaxed),
-            cache_bytes: self.storage.cache.get_size(),
+            cache_bytes: cache.total_bytes,
+            filter_bytes: cache.metadata_bytes,
+            filter_eviction_count: cache.metadata_eviction_count,
             memtable_bytes: self.get_memtable_bytes(),
         }
     }

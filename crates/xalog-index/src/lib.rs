@@ -36,6 +36,7 @@ mod view;
 use std::{io, path::PathBuf};
 
 pub use builder::{IndexBuilder, SortBuffer, SortOptions};
+pub use cache::get_extra_cache_bytes;
 pub use direction::Direction;
 pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
@@ -75,6 +76,8 @@ pub enum IndexError {
 pub struct IndexOptions {
     /// Bytes of cached filters, block indexes, data blocks, rows and values.
     pub cache_size: usize,
+    /// Filters and block indexes may take this much beyond `cache_size`. They take about 3 bytes for each entry.
+    pub extra_filter_bytes: usize,
     /// The share of `cache_size` to which the row cache may grow.
     pub row_cache_percent: u8,
     /// The share of `cache_size` to which the value cache may grow.
@@ -95,6 +98,17 @@ pub struct IndexOptions {
 }
 
 impl IndexOptions {
+    /// Lowers the shares of rows and values to what the filters of `entry_count` rows leave. Those caches never shrink.
+    fn reserve_filter_share(&mut self, entry_count: u64) {
+        let filter_bytes =
+            (entry_count * tuning::METADATA_BYTES_PER_ENTRY).saturating_sub(self.extra_filter_bytes as u64);
+        let free_percent =
+            100 - (100 * filter_bytes / self.cache_size.max(1) as u64).min(tuning::MAX_FILTER_PERCENT);
+        for percent in [&mut self.row_cache_percent, &mut self.value_cache_percent] {
+            *percent = (u64::from(*percent) * free_percent / 100) as u8;
+        }
+    }
+
     /// The most bytes of the row cache, and of the value cache.
     fn get_cache_shares(&self) -> (usize, usize) {
         let get_bytes = |percent: u8| self.cache_size / 100 * usize::from(percent);
@@ -113,6 +127,7 @@ impl Default for IndexOptions {
     fn default() -> Self {
         Self {
             cache_size: 256 << 20,
+            extra_filter_bytes: 0,
             row_cache_percent: 40,
             value_cache_percent: 20,
             has_fixed_shares: false,

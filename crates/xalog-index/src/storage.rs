@@ -53,7 +53,7 @@ impl Storage {
         Self {
             file_system,
             directory: directory.to_owned(),
-            cache: Cache::new(options.cache_size, options.get_block_limit()),
+            cache: Cache::new(options.cache_size, options.get_block_limit(), options.extra_filter_bytes),
             options,
             next_table_number: 1.into(),
             written_bytes: 0.into(),

@@ -43,6 +43,14 @@ pub const MAX_KEYS_PER_LOCK: usize = 16;
 
 /// Evictions between attempts to release evicted blocks.
 pub const COLLECTION_INTERVAL: usize = 32;
+/// Metadata leaves data blocks their share of the block cache divided by this, for scans and adjacent keys.
+pub const DATA_SHARE_DIVISOR: usize = 8;
+/// Each insert checks this many blocks of metadata for a deleted table.
+pub const OBSOLETE_CHECK_COUNT: usize = 2;
+/// An estimate of the cached roots and partitions, for one entry of a table.
+pub const METADATA_BYTES_PER_ENTRY: u64 = 3;
+/// Hot rows keep their shares of the rest.
+pub const MAX_FILTER_PERCENT: u64 = 90;
 /// An eviction holds the cache's lock. After this many blocks with turns left, it takes the next one anyway.
 pub const MAX_SKIPPED_BLOCK_COUNT: usize = 2048;
 /// Random XIDs visit each filter of 30 million outcomes once in 22,000 branches, whose cold rows turn the clock

@@ -141,6 +141,8 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         checkpoint_lag_bytes = status.replay_bytes, "Log bytes that a restart would replay now";
         index_bytes = status.index.disk_bytes + status.index.obsolete_bytes, "Size of all index tables";
         index_cache_bytes = status.index.cache_bytes, "Index blocks, rows and values in the cache";
+        index_filter_bytes = status.index.filter_bytes, "The filters and block indexes among those";
+        index_filter_evictions_total = status.index.filter_eviction_count, "Filters evicted for lack of memory; each costs a later read";
         memtable_bytes = status.index.memtable_bytes, "Memory of the index entries that are not yet in a table";
         index_block_reads_total = status.index.block_read_count, "Index blocks read because the cache lacked them";
         index_written_bytes_total = status.index.written_bytes, "Bytes written by index flushes and compactions";

@@ -56,6 +56,7 @@ pub fn configure_heap(options: &mut EngineOptions) {
 fn purge_above_threshold(threshold_bytes: usize) -> io::Result<()> {
     let mut status_file = File::open(STATUS_PATH)?;
     loop {
+        let threshold_bytes = threshold_bytes.saturating_add(xalog_index::get_extra_cache_bytes());
         let headroom_bytes = threshold_bytes.saturating_sub(read_resident_bytes(&mut status_file)?);
         if headroom_bytes == 0 {
             purge_free_pages();

@@ -6,6 +6,7 @@ mod file_system_check;
 mod fleet;
 mod linked_directories;
 mod log_writer;
+mod memory_defaults;
 mod narayana;
 mod output;
 mod private_files;

@@ -287,7 +287,8 @@ async fn read_lost_entries(
 ) -> Result<Index, StoreError> {
     let file_system = &store.environment.file_system;
     let output_directory = index_directory.join(SORT_DIRECTORY_NAME);
-    let index_options = IndexOptions { cache_size: 0, ..store.options.to_index_options() };
+    let index_options =
+        IndexOptions { cache_size: 0, extra_filter_bytes: 0, ..store.options.to_index_options() };
     let thread_count = (store.environment.scheduler.get_parallelism() / 2).clamp(1, MAX_REPAIR_THREAD_COUNT);
     let sort = LogSort::new(
         file_system,

@@ -112,6 +112,8 @@ pub(crate) struct Block {
 }
 
 impl Cacheable for Block {
+    const IS_METADATA: bool = false;
+
     fn get_memory_bytes(&self) -> usize {
         self.bytes.len()
     }

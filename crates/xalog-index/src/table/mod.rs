@@ -24,7 +24,7 @@ use self::{
 };
 use crate::{
     Entry, IndexError, Key, ObsoleteFilter,
-    cache::{Cacheable, Guard, Slots},
+    cache::{Cacheable, Guard, Owner, Slots},
     storage::Storage,
 };
 
@@ -145,6 +145,7 @@ impl FileMetadata {
 pub(crate) struct TableFile {
     pub metadata: FileMetadata,
     root: Slots<Root>,
+    owner: Owner,
     /// The error of the first read that found damage.
     pub damage: OnceLock<String>,
     /// The whole file; see [`crate::IndexOptions::copied_key_space`].
@@ -153,7 +154,13 @@ pub(crate) struct TableFile {
 
 impl TableFile {
     pub fn new(metadata: FileMetadata) -> Arc<Self> {
-        Arc::new(Self { metadata, root: Slots::new(1), damage: OnceLock::new(), copy: OnceLock::new() })
+        Arc::new(Self {
+            metadata,
+            root: Slots::new(1),
+            owner: Owner::default(),
+            damage: OnceLock::new(),
+            copy: OnceLock::new(),
+        })
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -254,7 +261,7 @@ impl TableFile {
     }
 
     pub fn get_root(&self, storage: &Storage, mode: ReadMode) -> Result<Arc<Root>, IndexError> {
-        storage.cache.get_or_load_shared(&self.root, 0, || self.read_root(storage, mode))
+        storage.cache.get_or_load_shared(&self.owner, &self.root, 0, || self.read_root(storage, mode))
     }
 
     pub fn get_partition(
@@ -265,7 +272,7 @@ impl TableFile {
         mode: ReadMode,
     ) -> Result<Arc<Partition>, IndexError> {
         let load = || self.read_partition(storage, root.fences.extents[index], mode);
-        storage.cache.get_or_load_shared(&root.partitions, index, load)
+        storage.cache.get_or_load_shared(&self.owner, &root.partitions, index, load)
     }
 
     pub fn get_block(
@@ -276,7 +283,7 @@ impl TableFile {
         mode: ReadMode,
     ) -> Result<Arc<Block>, IndexError> {
         let load = || self.read_block(storage, partition.fences.extents[index], mode);
-        storage.cache.get_or_load_shared(&partition.blocks, index, load)
+        storage.cache.get_or_load_shared(&self.owner, &partition.blocks, index, load)
     }
 
     /// Nearly every lookup of an outcome is for a new XID, and needs only a filter, which is half of a partition. So
@@ -306,7 +313,7 @@ impl TableFile {
     ) -> Result<bool, IndexError> {
         let root = self.find_root(storage, guard)?;
         let index = root.fences.find_child(key);
-        let filter = storage.cache.get_or_load(&root.filters, index, guard, || {
+        let filter = storage.cache.get_or_load(&self.owner, &root.filters, index, guard, || {
             // A blocking lookup caches the whole partition.
             match root.partitions.get(index, guard) {
                 Some(partition) => Ok(partition.filter.clone()),
@@ -319,7 +326,9 @@ impl TableFile {
 
     #[inline]
     fn find_root<'a>(&'a self, storage: &Storage, guard: &'a Guard) -> Result<&'a Root, IndexError> {
-        storage.cache.get_or_load(&self.root, 0, guard, || self.read_root(storage, ReadMode::CachedOnly))
+        storage
+            .cache
+            .get_or_load(&self.owner, &self.root, 0, guard, || self.read_root(storage, ReadMode::CachedOnly))
     }
 
     #[inline]
@@ -338,7 +347,7 @@ impl TableFile {
     ) -> Result<FoundPartition<'a>, IndexError> {
         let root = self.find_root(storage, guard)?;
         let index = root.fences.find_child(key);
-        let partition = storage.cache.get_or_load(&root.partitions, index, guard, || {
+        let partition = storage.cache.get_or_load(&self.owner, &root.partitions, index, guard, || {
             self.read_partition(storage, root.fences.extents[index], ReadMode::CachedOnly)
         })?;
         Ok(FoundPartition { partition, root, index })
@@ -358,7 +367,7 @@ impl TableFile {
             return Ok(None);
         }
         let index = partition.fences.find_child(key);
-        let block = storage.cache.get_or_load(&partition.blocks, index, guard, || {
+        let block = storage.cache.get_or_load(&self.owner, &partition.blocks, index, guard, || {
             self.read_block(storage, partition.fences.extents[index], ReadMode::CachedOnly)
         })?;
         block.get(key).map_err(|_| self.report_malformed_block(storage, partition.fences.extents[index]))

@@ -67,14 +67,14 @@ pub struct Arguments {
     #[arg(long, hide = true, value_parser = parse_size, default_value_t = EngineOptions::default().index_table_size)]
     index_table_size: u64,
     /// Memory for the index, and up to a fifth of it for small values; the operating system caches the rest.
-    /// From 2GiB on, 512MiB of it pays for a faster heap on huge pages
+    /// From 2GiB on, 512MiB of it pays for a faster heap on huge pages [default: an eighth of the machine's or
+    /// cgroup's memory, at most 256MiB, and up to half of that memory for the index's filters]
     #[arg(long, env = "XALOG_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
-    #[arg(default_value = ByteSize(EngineOptions::default().cache_size as u64).to_string())]
-    cache_size: u64,
+    cache_size: Option<u64>,
     /// Memory for the buffered writes and locks of all branches; beyond it, new work is OVERLOADED
+    /// [default: a quarter of the machine's or cgroup's memory, from 64MiB to 512MiB]
     #[arg(long, env = "XALOG_BRANCH_MEMORY", value_name = "SIZE", value_parser = parse_size)]
-    #[arg(default_value = ByteSize(EngineOptions::default().limits.max_branch_memory_bytes as u64).to_string())]
-    branch_memory: u64,
+    branch_memory: Option<u64>,
     /// Longest time that a branch may hold locks before its prepare, whatever its client asks for
     #[arg(long, env = "XALOG_MAX_BRANCH_TIMEOUT", value_name = "DURATION", default_value = "10m", value_parser = parse_timeout)]
     max_branch_timeout: Duration,
@@ -168,7 +168,6 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         syncs_inline: true,
         sync_interval: arguments.sync_interval,
         segment_size: arguments.segment_size,
-        cache_size: arguments.cache_size.try_into()?,
         index_table_size: arguments.index_table_size,
         outcome_retention: arguments.outcome_retention,
         history_retention: xalog_log::HistoryRetention {
@@ -180,7 +179,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         ..EngineOptions::default()
     };
     engine.limits.max_branch_timeout = arguments.max_branch_timeout;
-    engine.limits.max_branch_memory_bytes = arguments.branch_memory.try_into()?;
+    crate::memory_defaults::configure_memory(&mut engine, arguments.cache_size, arguments.branch_memory);
     let thread_count = match arguments.threads {
         Some(count) => count,
         None => thread::available_parallelism()?.min(MAX_DEFAULT_THREAD_COUNT),

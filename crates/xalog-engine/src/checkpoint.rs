@@ -37,8 +37,8 @@ use crate::{
     },
     store_view::StoreView,
     tuning::{
-        MAX_BACKLOG_FACTOR, MAX_CLEANING_DELAY, MAX_REMOVAL_DELAY, MIN_INTERVAL_PER_FILE_BYTE,
-        REPLAY_BYTES_PER_STALLED_BRANCH, SLOWDOWN_BACKLOG_FACTOR,
+        MAX_BACKLOG_FACTOR, MAX_CLEANING_DELAY, MAX_REMOVAL_DELAY, MIN_DELAY_PER_SEGMENT,
+        MIN_INTERVAL_PER_FILE_BYTE, REPLAY_BYTES_PER_STALLED_BRANCH, SLOWDOWN_BACKLOG_FACTOR,
     },
 };
 
@@ -294,8 +294,10 @@ impl Checkpointer {
         let interval_share = published.compute_interval_share(interval_bytes);
         // Jitter of 25%. Nodes that share a disk and a load would otherwise all flush at one moment.
         let delay_factor = interval_share * (0.75 + (position.sequence % 512) as f64 / 1024.0);
-        let has_waited =
-            |delay: Duration| is_storage_full || published.time.elapsed() >= delay.mul_f64(delay_factor);
+        let min_delay = MIN_DELAY_PER_SEGMENT * store.log.get_manifest().segments.len() as u32;
+        let has_waited = |delay: Duration| {
+            is_storage_full || published.time.elapsed() >= delay.max(min_delay).mul_f64(delay_factor)
+        };
         let has_removable_files = || {
             !store.state.segments.lock().retired.is_empty()
                 || store.state.index.has_removable_tables(&published.index_pin)

@@ -192,6 +192,8 @@ pub const COMPACTION_THREAD_COUNT: usize = 2;
 /// On a quiet node: how long retired files wait for their removal, and full segments for cleaning.
 pub const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
 pub const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
+/// Each checkpoint lists every segment, so either delay is at least this for each: 10 s at 2 TB.
+pub const MIN_DELAY_PER_SEGMENT: Duration = Duration::from_micros(250);
 /// New branches are slowed, and then stopped, once a restart would replay this many checkpoint intervals.
 pub const SLOWDOWN_BACKLOG_FACTOR: f64 = 3.0;
 pub const MAX_BACKLOG_FACTOR: f64 = 5.0;

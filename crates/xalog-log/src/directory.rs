@@ -35,7 +35,7 @@ use crate::{
     reader::SegmentReader,
     recycling::RecyclableFiles,
     segment::{Location, SegmentId},
-    synced_position::{Slots, read_slots},
+    synced_position::{DeferredRecords, Slots, read_slots},
     unbound_values::VerifiedBlocks,
 };
 
@@ -104,6 +104,7 @@ pub struct LogDirectory {
     pub(crate) synced_sequence: AtomicU64,
     /// The content of [`crate::SYNCED_POSITION_FILE_NAME`].
     pub(crate) synced_positions: Mutex<Slots>,
+    pub(crate) deferred_records: Mutex<DeferredRecords>,
     pub(crate) free_space_floor: AtomicU64,
     pub(crate) is_busy: AtomicBool,
     path: PathBuf,
@@ -112,7 +113,7 @@ pub struct LogDirectory {
     lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
     manifest: RwLock<Arc<Manifest>>,
     /// Serializes manifest writes. True while `manifest` has incarnations or lengths that the file lacks.
-    is_manifest_dirty: Mutex<bool>,
+    pub(crate) is_manifest_dirty: Mutex<bool>,
     next_sealed_number: AtomicU64,
     open_segments: Cache<SegmentId, Arc<dyn File>>,
     /// Of the segments in which a checksum has not matched the usual seed.
@@ -202,6 +203,7 @@ impl LogDirectory {
             identity,
             synced_sequence: AtomicU64::new(manifest.synced_sequence),
             synced_positions: Mutex::default(),
+            deferred_records: Mutex::default(),
             free_space_floor: AtomicU64::new(0),
             is_busy: AtomicBool::new(false),
             path: path.into(),

@@ -3,12 +3,12 @@
 //! Damage that takes the last batches with their copies leaves the bytes of an earlier crash. So each such batch is
 //! recorded here after its own sync and before any reply. The record is therefore true after any crash, and a log that
 //! ends before it has lost records. Two slots alternate, so that a torn write spares the previous position.
-//! See `journal/synced-position.md`.
+//! See `journal/synced-position.md`. The leader of a large store records its periodic position here too.
 
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 use xalog_platform::file_system::{File, FileSystem, ReadMode};
@@ -22,6 +22,7 @@ use crate::{
     metadata_file,
     record::{read_u32, read_u64},
     replication::LogTip,
+    tuning::SEGMENTS_PER_MANIFEST_INTERVAL,
 };
 
 pub const SYNCED_POSITION_FILE_NAME: &str = "synced";
@@ -84,14 +85,31 @@ pub(crate) struct SyncedPositionFile {
     file: Arc<dyn File>,
 }
 
+fn is_writable_in_place(file_system: &dyn FileSystem, file: &dyn File, path: &Path) -> bool {
+    file.get_length().ok() == Some((SLOT_COUNT * BLOCK_SIZE) as u64) && !file_system.is_hard_linked(path)
+}
+
+/// The periodic positions that the file has taken in place of the manifest.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DeferredRecords {
+    interval_count: usize,
+    last_sequence: u64,
+}
+
 impl SyncedPositionFile {
+    /// Unlike [`Self::open`], it never replaces the file, which the writer has open.
+    fn open_existing(directory: &LogDirectory) -> Option<Self> {
+        let (file_system, path) =
+            (&*directory.environment.file_system, directory.get_path().join(SYNCED_POSITION_FILE_NAME));
+        let file = file_system.open_for_writing(&path).ok()?;
+        is_writable_in_place(file_system, &*file, &path).then_some(Self { path, file })
+    }
+
     /// Replaces a file that is missing, truncated, hard-linked or another account's. Returns `None` if the volume has
     /// no space for that.
     pub fn open(directory: &LogDirectory) -> Result<Option<Self>, LogError> {
         let (file_system, salt) = (&*directory.environment.file_system, directory.identity.salt);
         let path = directory.get_path().join(SYNCED_POSITION_FILE_NAME);
-        let is_complete =
-            |file: &Arc<dyn File>| file.get_length().ok() == Some((SLOT_COUNT * BLOCK_SIZE) as u64);
         let file = match file_system.open_for_writing(&path) {
             Err(error)
                 if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied) =>
@@ -100,7 +118,7 @@ impl SyncedPositionFile {
             }
             result => Some(result.with_path(IoAction::Open, &path)?),
         };
-        let file = match file.filter(|file| is_complete(file) && !file_system.is_hard_linked(&path)) {
+        let file = match file.filter(|file| is_writable_in_place(file_system, &**file, &path)) {
             Some(file) => file,
             None => {
                 let slots = *directory.synced_positions.lock();
@@ -151,6 +169,32 @@ pub fn read_synced_position(
 }
 
 impl LogDirectory {
+    /// Called at each [`crate::tuning::SYNCED_POSITION_INTERVAL`]. The manifest grows with the log, so a long one takes
+    /// the position in few intervals, and the file in the others. See `journal/device-writes.md`.
+    pub(crate) fn record_synced_position(&self, incarnation: u64) -> Result<(), LogError> {
+        let (sequence, manifest) = (self.synced_sequence.load(Ordering::Acquire), self.get_manifest());
+        let DeferredRecords { interval_count, last_sequence } =
+            std::mem::take(&mut *self.deferred_records.lock());
+        let is_recorded = sequence == last_sequence;
+        // If the writer records each batch in the file, the manifest is the only proof that outlasts damage to that.
+        let may_defer = (interval_count + 1) * SEGMENTS_PER_MANIFEST_INTERVAL < manifest.segments.len()
+            && !*self.is_manifest_dirty.lock()
+            && (is_recorded || sequence > self.get_proven_sequence());
+        if may_defer && !is_recorded {
+            let Some(file) = SyncedPositionFile::open_existing(self) else {
+                return self.persist_synced_position();
+            };
+            let _guard = self.hold_ownership()?;
+            file.record_position(self, SyncedPosition { incarnation, sequence })?;
+        }
+        if !may_defer {
+            return self.persist_synced_position();
+        }
+        *self.deferred_records.lock() =
+            DeferredRecords { interval_count: interval_count + 1, last_sequence: sequence };
+        Ok(())
+    }
+
     /// Whether a log that ends at `tip` provably has every batch that was acknowledged, and the first of the last
     /// incarnation. The other slot could have a later position, and followers' confirmations and release 0.3.0 record none.
     pub(crate) fn is_end_proven(&self, tip: LogTip) -> bool {

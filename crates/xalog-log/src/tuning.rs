@@ -25,6 +25,9 @@ pub const MAX_REUSED_BUFFER_SIZE: usize = 8 << 20;
 pub const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 /// The manifest records the synced position this often, which bounds what damage to the log's end can hide.
 pub const SYNCED_POSITION_INTERVAL: Duration = Duration::from_millis(500);
+/// A leader's manifest takes the position once in as many intervals as it has segments divided by this, and so costs
+/// about a block for each interval. Tests have few segments, and must use `log/synced` too.
+pub const SEGMENTS_PER_MANIFEST_INTERVAL: usize = if cfg!(debug_assertions) { 8 } else { 512 };
 /// Without followers, a batch of up to this length is written twice. For a longer one the manifest is cheaper.
 pub const MAX_COPIED_BATCH_LENGTH: u64 = 1 << 20;
 /// Such a log ends a segment while this much is unused, so that a batch longer than the last still gets its copy.

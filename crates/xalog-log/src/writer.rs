@@ -146,7 +146,7 @@ async fn run_recorder(shared: &LogState) -> Result<(), LogError> {
     let mut failure = pin!(shared.durable.wait_for(u64::MAX));
     loop {
         match timeout(SYNCED_POSITION_INTERVAL, &mut failure).await {
-            Err(_) => shared.directory.persist_synced_position()?,
+            Err(_) => shared.directory.record_synced_position(shared.incarnation)?,
             Ok(Err(LogError::Closed)) => return shared.directory.persist_synced_position(),
             Ok(_) => return Ok(()),
         }

@@ -39,7 +39,7 @@ fn count_io(fixture: &Fixture) -> [u64; 2] {
 async fn measure_event(segment_count: u64, cause_event: &impl AsyncFn(&mut Fixture)) -> [u64; 2] {
     let mut world = World::new(0);
     // The cleaner's work follows the dead data, which grows with the store.
-    world.options = EngineOptions { segment_size: 64 << 10, is_cleaner_enabled: false, ..Default::default() };
+    world.options = EngineOptions { segment_size: 1 << 20, is_cleaner_enabled: false, ..Default::default() };
     world.delays = Delays::default();
     world.disk.set_cache_miss_probability(0.0);
     let shape = StoreShape {
@@ -80,6 +80,17 @@ fn check_growth(max_entry_count: u64, max_header_count: u64, cause_event: impl A
         large_bytes <= small_bytes + segment_bytes * extra_segment_count,
         "the bytes grow from {small_bytes} to {large_bytes} with {SEGMENT_COUNTS:?} segments"
     );
+}
+
+/// The manifest would be written 60 times.
+#[test]
+fn io_of_periodic_positions_does_not_grow() {
+    check_growth(1, 0, async |fixture| {
+        for index in 0..60 {
+            fixture.commit_on_leader(&format!("row-{index}")).await;
+            sleep(Duration::from_millis(250)).await;
+        }
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::{ops::Range, path::Path};
 
-use xalog_index::{Entry, Index, Key, Value};
+use xalog_index::{Entry, Index, IndexError, Key, Value};
 use xalog_log::{
     Location, LogDirectory, LogError, LogOptions, RecordBuffer, RecoveringLog, SegmentId,
     batch::sparse_writer::{SparseWriter, ZeroRun},
@@ -42,6 +42,9 @@ const MAX_RECORD_ROW_COUNT: u64 = 128;
 const MAX_RECORD_DECISION_COUNT: usize = 1024;
 /// The index is flushed and merged this many times, so that it has several runs as in a real store.
 const MIN_FLUSH_COUNT: u64 = 47;
+/// The oldest run has every row, but the live entries of only the segment count divided by this. The index then has
+/// 1.75 entries for each row, where a real one varies between 1 and 2.
+const OLDEST_RUN_DIVISOR: u64 = 4;
 const MAX_FLUSHED_ENTRY_COUNT: u64 = 1 << 22;
 const NARAYANA_FORMAT_ID: i32 = 131_077;
 
@@ -131,13 +134,13 @@ struct SegmentGenerator<'a> {
 }
 
 impl SegmentGenerator<'_> {
-    /// Calls `visitor` on each row's number, key and entry. `length` is `None` for tombstones.
+    /// Calls `visitor` on each row's key and entry. `length` is `None` for tombstones.
     fn write_rows(
         &mut self,
         row_numbers: impl Iterator<Item = u64>,
         version: u64,
         length: Option<u32>,
-        visitor: impl Fn(u64, &Key, Entry),
+        visitor: impl Fn(&Key, Entry),
     ) -> Result<i64, LogError> {
         let has_holes = length >= Some(MIN_HOLE_LENGTH);
         let value = vec![0; if has_holes { 0 } else { length.unwrap_or(0) as usize }];
@@ -165,18 +168,17 @@ impl SegmentGenerator<'_> {
                 true => self.writer.append_before_hole(&record, self.zeros)?,
                 false => self.writer.append_record(&record)?,
             };
-            for (number, (key, entry)) in numbers.iter().zip(list_row_entries(&rows, payload)) {
+            for (key, entry) in list_row_entries(&rows, payload) {
                 total_bytes += get_row_size(key, length.unwrap_or(0));
-                visitor(*number, key, entry);
+                visitor(key, entry);
             }
         }
         Ok(total_bytes)
     }
 
-    /// `flushed_rows` are the live ones of all segments whose entries share a memtable with this one's.
-    fn write_values(&mut self, segment_index: u64, flushed_rows: &Range<u64>) -> Result<(), LogError> {
+    fn write_values(&mut self, segment_index: u64) -> Result<(), LogError> {
         let (shape, index, length) = (self.shape, self.index, Some(self.shape.value_length));
-        let insert_entry = |_, key: &Key, entry| index.insert(key.clone(), entry);
+        let insert_entry = |key: &Key, entry| index.insert(key.clone(), entry);
         let live_rows = shape.get_first_row(segment_index)..shape.get_first_row(segment_index + 1);
         let first_dead_number = segment_index * shape.values_per_segment - live_rows.start;
         let dead_numbers = first_dead_number..first_dead_number + shape.count_dead_values(segment_index);
@@ -185,19 +187,11 @@ impl SegmentGenerator<'_> {
             let tombstone_bytes = self.write_rows(deleted_rows.clone(), LIVE_VERSION, None, insert_entry)?;
             self.usage.summary.pinned_bytes = tombstone_bytes as u64;
             self.usage.summary.pinned_sequence = if tombstone_bytes > 0 { LIVE_VERSION } else { 0 };
-            self.write_rows(deleted_rows, DEAD_VERSION, length, |_, _, _| ())?
+            self.write_rows(deleted_rows, DEAD_VERSION, length, |_, _| ())?
         } else {
             let later_row_count = shape.get_row_count() - live_rows.start;
             let rows = dead_numbers.map(|number| live_rows.start + mix_bits(number) % later_row_count);
-            // A later run hides this entry. It is the same from every thread that overwrites the row.
-            let insert_obsolete_entry = |number, key: &Key, entry| {
-                if number >= flushed_rows.end {
-                    let offset = mix_bits(number) as u32;
-                    let value = Value::Location { segment: 1, offset, length: shape.value_length };
-                    index.insert(key.clone(), Entry { value, ..entry });
-                }
-            };
-            self.write_rows(rows, DEAD_VERSION, length, insert_obsolete_entry)?
+            self.write_rows(rows, DEAD_VERSION, length, |_, _| ())?
         };
         self.usage.live_bytes = self.write_rows(live_rows, LIVE_VERSION, length, insert_entry)?;
         self.usage.summary.copied_bytes = (self.usage.live_bytes + dead_bytes) as u64;
@@ -232,6 +226,41 @@ impl SegmentGenerator<'_> {
     }
 }
 
+fn flush_index(index: &Index) -> Result<(), IndexError> {
+    index.freeze();
+    index.flush(&|_, _| false)?;
+    while index.compact(&|_, _| false)? {
+        index.delete_obsolete_tables()?;
+    }
+    Ok(())
+}
+
+/// Adds an entry for each row from `first_row` on, which a later run hides, and merges all runs.
+fn complete_oldest_run(
+    index: &Index,
+    shape: &StoreShape,
+    first_row: u64,
+    workers: &mut [ZeroRun],
+) -> Result<(), IndexError> {
+    const JOB_ROW_COUNT: u64 = 1 << 14;
+    let split_rows = |rows: Range<u64>, count| {
+        rows.clone().step_by(count as usize).map(move |first| first..rows.end.min(first + count))
+    };
+    for rows in split_rows(first_row..shape.get_row_count(), MAX_FLUSHED_ENTRY_COUNT) {
+        run_jobs(workers, split_rows(rows, JOB_ROW_COUNT), |_, rows| {
+            for row in rows {
+                let value =
+                    Value::Location { segment: 1, offset: mix_bits(row) as u32, length: shape.value_length };
+                index.insert(to_row_key(&shape.build_key(row)), Entry { version: DEAD_VERSION, value });
+            }
+            Ok::<_, IndexError>(())
+        })?;
+        flush_index(index)?;
+    }
+    index.start_full_merges();
+    flush_index(index)
+}
+
 fn write_segments(
     environment: &Environment,
     directory: &LogDirectory,
@@ -245,24 +274,25 @@ fn write_segments(
         .min(MAX_FLUSHED_ENTRY_COUNT / (shape.values_per_segment + shape.outcomes_per_segment))
         .max(1);
     let (first_number, mut segments) = (directory.get_manifest().next_sealed_number, Vec::new());
+    let mut has_oldest_run = false;
     for start_index in (0..shape.segment_count).step_by(segments_per_flush as usize) {
         let end_index = shape.segment_count.min(start_index + segments_per_flush);
-        let flushed_rows = shape.get_first_row(start_index)..shape.get_first_row(end_index);
+        let is_in_oldest_run = end_index * OLDEST_RUN_DIVISOR <= shape.segment_count;
+        if !is_in_oldest_run && !has_oldest_run {
+            has_oldest_run = true;
+            complete_oldest_run(index, shape, shape.get_first_row(start_index), &mut workers)?;
+        }
         segments.extend(run_jobs(&mut workers, start_index..end_index, |zeros, segment_index| {
             let segment = SegmentId::from_sealed_number(first_number + segment_index);
             let writer = SparseWriter::create(directory, segment, incarnation)?;
             let usage =
                 SegmentUsage::from_summary(SegmentSummary { horizon: LIVE_VERSION, ..Default::default() });
             let mut generator = SegmentGenerator { shape, index, zeros, writer, usage };
-            generator.write_values(segment_index, &flushed_rows)?;
+            generator.write_values(segment_index)?;
             generator.write_outcomes(segment_index)?;
             generator.finish_segment().map(|(length, usage)| (segment, length, usage))
         })?);
-        index.freeze();
-        index.flush(&|_, _| false)?;
-        while index.compact(&|_, _| false)? {
-            index.delete_obsolete_tables()?;
-        }
+        flush_index(index)?;
     }
     Ok(segments)
 }

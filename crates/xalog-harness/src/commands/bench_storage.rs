@@ -186,9 +186,11 @@ enum Scenario {
 
 #[derive(Args)]
 struct StoreArguments {
-    /// Live rows with scattered keys of 24 bytes; dead values add 39%
+    /// Live rows with scattered keys; dead values add 39%
     #[arg(long, value_name = "COUNT", default_value_t = 500_000, value_parser = create_count_parser(1 << 34))]
     rows: usize,
+    #[arg(long, value_name = "BYTES", default_value_t = 24, value_parser = clap::value_parser!(u16).range(9..=1024))]
+    key_size: u16,
     #[arg(long, value_name = "BYTES", default_value_t = 400, value_parser = create_count_parser(8 << 10))]
     value_size: usize,
     /// Further live data in sparse segments, which take 1.4 GB for each TB
@@ -206,6 +208,7 @@ impl StoreArguments {
     fn build_options(&self) -> StoreOptions {
         StoreOptions {
             row_count: self.rows as u64,
+            key_length: self.key_size.into(),
             value_length: self.value_size as u32,
             sparse_bytes: self.sparse_size,
             has_deletes: self.deletes,

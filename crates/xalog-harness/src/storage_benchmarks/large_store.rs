@@ -34,7 +34,6 @@ use crate::{
     machine::DeviceUsage,
 };
 
-const KEY_LENGTH: usize = 24;
 const CONNECTION_COUNT: usize = 4;
 const MAX_CONCURRENCY: usize = 256;
 const RESTART_COUNT: usize = 3;
@@ -47,6 +46,7 @@ const METRIC_PREFIXES: [&str; 4] = ["log_", "checkpoint", "clean", "index_"];
 #[derive(Clone, Copy)]
 pub struct StoreOptions {
     pub row_count: u64,
+    pub key_length: usize,
     pub value_length: u32,
     /// Live data in sparse segments, beside the rows. No load reads it.
     pub sparse_bytes: u64,
@@ -66,8 +66,9 @@ pub struct LoadOptions {
 
 impl StoreOptions {
     fn get_row_shape(&self) -> StoreShape {
-        let segment_size = (self.row_count * u64::from(self.value_length) / 64).clamp(64 << 10, 64 << 20);
-        let shape = StoreShape::from_rows(self.row_count, KEY_LENGTH, self.value_length, segment_size);
+        let segment_size = (self.row_count * (self.key_length as u64 + u64::from(self.value_length)) / 64)
+            .clamp(64 << 10, 64 << 20);
+        let shape = StoreShape::from_rows(self.row_count, self.key_length, self.value_length, segment_size);
         let outcomes_per_segment = if self.sparse_bytes == 0 { self.outcomes_per_segment } else { 0 };
         StoreShape { has_deletes: self.has_deletes, outcomes_per_segment, ..shape }
     }
@@ -79,7 +80,7 @@ impl StoreOptions {
         generate_store(&environment, data_directory, &options, &self.get_row_shape()).await?;
         if self.sparse_bytes > 0 {
             let shape = StoreShape {
-                key_length: KEY_LENGTH + 1,
+                key_length: self.key_length + 1,
                 has_deletes: self.has_deletes,
                 outcomes_per_segment: self.outcomes_per_segment,
                 ..StoreShape::from_sparse_bytes(self.sparse_bytes)
@@ -128,7 +129,7 @@ impl RowLoad {
         let xid = self.xids.allocate_xid();
         let reads = rows.map(|row| operation::get_for_update(self.shape.build_key(row)));
         let puts = rows.map(|row| operation::put(self.shape.build_key(row), self.build_value(row)));
-        let inserted_key = [&[b'i'; KEY_LENGTH - 16][..], &xid.global_transaction_id].concat();
+        let inserted_key = [&[b'i'; 8][..], &xid.global_transaction_id].concat();
         let insert = operation::put(inserted_key, self.build_value(0));
         let client = &self.clients[rand::random_range(0..self.clients.len())];
         let mut branch = Branch::new(client, xid).with_lock_timeout(LOCK_TIMEOUT);

@@ -408,7 +408,7 @@ impl<'a> OperationExecutor<'a> {
         let read = self.node.run_read_with_lookahead(
             &mut self.read_priority,
             move |node, mode| row.read_row(node, mode),
-            || self.pending_operations.list_unread_rows(self.node),
+            || self.pending_operations.list_unread_rows(self.node, key),
         );
         let (entry, mut value) = read.await?;
         if let Some(entry) = entry.filter(|entry| needs_value && is_large(entry)) {

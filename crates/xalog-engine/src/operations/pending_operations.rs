@@ -1,7 +1,8 @@
 //! The operations of a request that have not started. When one operation needs the disk, the rows of the following
 //! ones are read beside it, so that the request waits for the disk once, and holds its locks for less time.
 
-use xalog_index::KeyUse;
+use itertools::Itertools;
+use xalog_index::{Key, KeyUse};
 use xalog_proto::Operation;
 
 use crate::{node::Node, reads::RowRead, tuning::LOOKAHEAD_OPERATION_COUNT, xa::prefetch::find_key_use};
@@ -40,16 +41,18 @@ impl PendingOperations {
         std::mem::take(self).operations
     }
 
-    /// Returns each row at most once. The reads take no lock and only fill the caches, so they omit a value that
-    /// no cache would keep.
-    pub fn list_unread_rows(&mut self, node: &Node) -> Vec<RowRead> {
+    /// Returns each row at most once, and not the current operation's: concurrent misses of one block are separate
+    /// device reads. The reads take no lock and only fill the caches, so they omit a value that no cache would keep.
+    pub fn list_unread_rows(&mut self, node: &Node, current_key: &Key) -> Vec<RowRead> {
         let operations = &self.operations[self.started_count..];
         let start = operations.len().saturating_sub(self.unread_count);
         let end = operations.len().min(LOOKAHEAD_OPERATION_COUNT);
         self.unread_count = operations.len() - end;
         let keys = operations[start..end]
             .iter()
-            .filter_map(|operation| find_key_use(operation, &node.options.limits));
+            .filter_map(|operation| find_key_use(operation, &node.options.limits))
+            .filter(|(key, _)| key != current_key)
+            .unique_by(|(key, _)| key.to_vec());
         let max_length = node.state.index.get_max_cached_value_length();
         let to_read = |(key, key_use)| RowRead {
             key,

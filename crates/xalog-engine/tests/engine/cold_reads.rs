@@ -126,6 +126,23 @@ async fn the_first_miss_of_a_request_reads_its_later_rows_without_locking_them()
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_puts_of_rows_that_a_request_reads_first_start_no_further_reads() {
+    let count_reads = async |operations: Vec<Operation>| {
+        let node =
+            TestNode::create(xalog_engine::EngineOptions { cache_size: 64 << 20, ..get_small_options() });
+        node.start("load", vec![put("a", "1"), put("b", "1")], Commit).await.unwrap();
+        node.engine.write_checkpoint().await.unwrap();
+        let node = node.lose_power().await;
+        node.disk.set_cache_miss_probability(1.0);
+        let initial_count = node.disk.get_operation_count(Some(IoKind::Read));
+        node.start("z", operations, xalog_proto::Completion::Prepare).await.unwrap();
+        node.disk.get_operation_count(Some(IoKind::Read)) - initial_count
+    };
+    let read_count = count_reads(vec![get("a"), get("b"), put("z", "")]).await;
+    assert_eq!(count_reads(vec![get("a"), get("b"), put("a", "2"), put("b", "2")]).await, read_count);
+}
+
+#[tokio::test(start_paused = true)]
 async fn scans_of_a_snapshot_run_four_small_pages_at_once_and_take_no_admission_from_a_cold_read() {
     let node = TestNode::create(get_small_options());
     let rows = (0..100).map(|index| put(&format!("key{index}"), [1; 5000]));

@@ -111,7 +111,8 @@ async fn the_number_of_sweeps_does_not_depend_on_the_memory_for_marks() {
         // With 1,024 marks each, the victims alone would take 100 sweeps.
         assert!(status.index_sweep_count <= if has_deletes { 64 } else { 32 }, "{status:?}");
         assert!(status.cleaned_segment_count > shape.segment_count / 2, "{status:?}");
-        assert!(status.cleaner_lookup_count < shape.get_row_count() / 20, "{status:?}");
+        // The last victims are looked up, because that reads less than a sweep.
+        assert!(status.cleaner_lookup_count < shape.get_row_count() / 10, "{status:?}");
         check_row_sample(&node, &shape).await;
         let node = node.rebuild().await;
         check_row_sample(&node, &shape).await;

@@ -3,8 +3,7 @@
 use std::{
     collections::{BTreeMap, HashSet},
     fs,
-    path::{Path, PathBuf},
-    process::Command,
+    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -19,7 +18,7 @@ use xalog_engine::{
 };
 use xalog_launcher::{
     cluster::{ClusterOptions, LocalCluster, LocalNode},
-    process::{ProcessUsage, run_command},
+    process::ProcessUsage,
     session::{NodeSession, XidSequence, retry_until_admitted},
 };
 
@@ -39,6 +38,7 @@ const MAX_CONCURRENCY: usize = 256;
 const RESTART_COUNT: usize = 3;
 const AUDITED_ROW_COUNT: usize = 2000;
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
+const SETTLING_TIME: Duration = Duration::from_millis(500);
 /// Counters with these prefixes are reported.
 const METRIC_PREFIXES: [&str; 4] = ["log_", "checkpoint", "clean", "index_"];
 
@@ -75,9 +75,16 @@ impl StoreOptions {
 
     /// `data_directory` must not hold a store.
     pub async fn generate_store(&self, data_directory: &Path) -> Result<Figures> {
+        let empty_shape = StoreShape { segment_count: 0, ..self.get_row_shape() };
+        generate_store(&Environment::from_os(), data_directory, &EngineOptions::default(), &empty_shape)
+            .await?;
+        self.add_rows(data_directory)
+    }
+
+    fn add_rows(&self, data_directory: &Path) -> Result<Figures> {
         let (environment, options, start_time) =
             (Environment::from_os(), EngineOptions::default(), Instant::now());
-        generate_store(&environment, data_directory, &options, &self.get_row_shape()).await?;
+        add_segments(&environment, data_directory, &options, &self.get_row_shape())?;
         if self.sparse_bytes > 0 {
             let shape = StoreShape {
                 key_length: self.key_length + 1,
@@ -241,25 +248,46 @@ impl Sample {
     }
 }
 
-/// Generates the store once, and gives each member a copy.
+/// Copies of a single node do not form a group, so each member generates the same segments from the same checkpoint.
 async fn start_store(
     context: &ScenarioContext,
     store: &StoreOptions,
     is_group: bool,
 ) -> Result<LocalCluster> {
-    let options = ClusterOptions { has_failover: is_group, ..context.cluster_options.clone() };
-    let get_member_directory =
-        |index| anyhow::Ok(LocalNode::create_member(&options, 0, index)?.data_directory.clone());
-    let directories: Vec<PathBuf> = match is_group {
-        true => (0..options.group_size.count_members()).map(get_member_directory).collect::<Result<_>>()?,
-        false => options.data_directories.clone(),
-    };
-    context.report_figures(store.generate_store(&directories[0]).await?)?;
-    for directory in &directories[1..] {
-        run_command(Command::new("cp").args(["-a", "--reflink=never"]).arg(&directories[0]).arg(directory))?;
+    let mut cluster =
+        LocalCluster::start(&ClusterOptions { has_failover: is_group, ..context.cluster_options.clone() })?;
+    let endpoint = cluster.get_endpoints().remove(0);
+    let session = NodeSession::connect(&endpoint, READY_TIMEOUT).await?;
+    session.put_value(b"first", b"").await?;
+    session.put_value(b"first", b"").await?;
+    let leader_index = find_leader(&mut cluster)?;
+    let mut nodes = Vec::from_iter(cluster.list_processes());
+    AdminClient::new(&nodes[leader_index].get_endpoint(), ClientOptions::default())?
+        .write_checkpoint()
+        .await?;
+    let read_checkpoint = |node: &&mut LocalNode| fs::read(node.data_directory.join("index/checkpoint")).ok();
+    let start_time = Instant::now();
+    while HashSet::<_>::from_iter(nodes.iter().map(read_checkpoint)).len() > 1 {
+        ensure!(
+            start_time.elapsed() < READY_TIMEOUT,
+            "the members' checkpoints differ after {READY_TIMEOUT:?}"
+        );
+        tokio::time::sleep(SETTLING_TIME).await;
     }
-    directories.iter().try_for_each(|directory| evict_files(directory))?;
-    LocalCluster::start(&options)
+    // For the end of a follower's installation.
+    tokio::time::sleep(SETTLING_TIME).await;
+    nodes.iter().try_for_each(|node| node.pause())?;
+    nodes.iter_mut().try_for_each(|node| node.kill())?;
+    for node in &nodes {
+        context.report_figures(store.add_rows(&node.data_directory)?)?;
+        evict_files(&node.data_directory)?;
+    }
+    nodes.iter_mut().try_for_each(|node| node.start())?;
+    Ok(cluster)
+}
+
+fn find_leader(cluster: &mut LocalCluster) -> Result<usize> {
+    cluster.groups.first_mut().map_or(Ok(0), |group| group.wait_for_redundancy())
 }
 
 /// Figures of the device, of threads and of CPU time are for one branch.
@@ -280,7 +308,7 @@ pub async fn measure_large_store(
     });
     load.run_branches(options, options.warm_up).await?;
 
-    let leader_index = cluster.groups.first_mut().map_or(Ok(0), |group| group.wait_for_redundancy())?;
+    let leader_index = find_leader(&mut cluster)?;
     let mut nodes = Vec::from_iter(cluster.list_processes());
     let earlier = Sample::measure(nodes[leader_index]).await?;
     let histogram = load.run_branches(options, options.duration).await?;

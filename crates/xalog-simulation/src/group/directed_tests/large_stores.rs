@@ -53,8 +53,11 @@ async fn measure_event(segment_count: u64, cause_event: &impl AsyncFn(&mut Fixtu
     let environment = SimulatedScheduler::new(0).create_environment(&world.disk);
     generate_store(&environment, Path::new(DATA_DIRECTORY), &world.options, &shape).await.unwrap();
     let mut fixture = Fixture::start(0, &world, MEMBER_COUNT).await;
-    fixture.commit_on_leader("before").await;
-    fixture.leader_engine.write_checkpoint().await.unwrap();
+    // The first new runs may complete a merge of the generated ones, whose cost is spread over many checkpoints.
+    for index in 0..4 {
+        fixture.commit_on_leader(&format!("before-{index}")).await;
+        fixture.leader_engine.write_checkpoint().await.unwrap();
+    }
     sleep(SETTLING_TIME).await;
     let earlier = count_io(&fixture);
     cause_event(&mut fixture).await;
@@ -72,6 +75,9 @@ fn check_growth(max_entry_count: u64, max_header_count: u64, cause_event: impl A
     });
     let extra_segment_count = SEGMENT_COUNTS[1] - SEGMENT_COUNTS[0];
     let segment_bytes = max_entry_count * ENTRY_BYTES + max_header_count * BLOCK_SIZE as u64;
+    eprintln!(
+        "COUNTS {max_entry_count} {max_header_count}: {small_count} {large_count} {small_bytes} {large_bytes}"
+    );
     assert!(
         large_count <= small_count + MAX_EXTRA_OPERATION_COUNT + 2 * max_header_count * extra_segment_count,
         "the operations grow from {small_count} to {large_count} with {SEGMENT_COUNTS:?} segments"
@@ -121,7 +127,6 @@ fn a_start_reads_at_most_one_header_of_each_segment() {
 }
 
 #[test]
-#[should_panic = "the operations grow"] // `StoreFiles::list_segments` reads every header before the follower counts.
 fn io_of_a_followers_return_does_not_grow() {
     check_growth(24, 0, async |fixture| {
         fixture.kill_process(RETAINED_INDEX);

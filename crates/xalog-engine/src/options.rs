@@ -64,9 +64,6 @@ pub struct EngineOptions {
     pub cache_size: usize,
     /// See [`xalog_index::IndexOptions::extra_filter_bytes`]. `xalog serve` sets it unless it has `--cache-size`.
     pub extra_filter_bytes: usize,
-    /// Saves a cold row the read of its index block, for 14 bytes of memory for each entry. It is off, because a crafted
-    /// key could read another's value; turn it on only to measure. See `journal/cold-branch-reads.md`.
-    pub uses_locators: bool,
     /// See [`xalog_index::IndexOptions::has_fixed_shares`].
     pub has_fixed_cache_shares: bool,
     /// Discards outcomes after this running time, which limits the idempotence of decisions to it. It
@@ -126,7 +123,6 @@ impl Default for EngineOptions {
             segment_size: xalog_log::LogOptions::default().segment_size,
             cache_size: 256 << 20,
             extra_filter_bytes: 0,
-            uses_locators: false,
             has_fixed_cache_shares: false,
             outcome_retention: None,
             ordered_id_retention: Duration::from_secs(30 * 24 * 3600),

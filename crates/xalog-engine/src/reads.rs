@@ -24,7 +24,7 @@ use crate::{
     error::StoreError,
     node::Node,
     request_error::RequestError,
-    state::values::{ReadFailure, get_value_length, read_stored_value},
+    state::values::{ReadFailure, get_value_length},
     trace::{WaitKind, start_wait},
     tuning::{MAX_FAILED_READ_REPAIR_COUNT, MAX_LOAD_COUNT, MIN_LARGE_READ_BYTES},
 };
@@ -65,18 +65,6 @@ impl RowRead {
         node: &Node,
         mode: ReadMode,
     ) -> Result<(Option<Entry>, Option<Vec<u8>>), ReadFailure> {
-        let read_value = |entry: Entry| match read_stored_value(&node.log, &self.key, entry.value, mode) {
-            Err(ReadFailure::WouldBlock) => Err(ReadFailure::WouldBlock),
-            result => Ok(result.ok().filter(|value| value.len() < self.value_length_limit)),
-        };
-        if node.options.uses_locators
-            && mode == ReadMode::CachedOnly
-            && self.value_length_limit > 0
-            && let Some((entry, value)) = node.state.index.read_by_locator(&self.key, read_value)?
-        {
-            node.state.index.cache_value(&self.key, entry.value, &value);
-            return Ok((Some(entry), Some(value)));
-        }
         match node.state.index.get(&self.key, mode)? {
             Some(entry) if get_value_length(entry) < self.value_length_limit => {
                 Ok((Some(entry), node.get_value_reader().read_value(&self.key, entry, mode)?))

@@ -27,7 +27,7 @@ use crate::{
     shard::ActiveShard,
     sort::write_sorted_entries,
     storage::Storage,
-    table::{FilterHash, Table, TableFile, locators::LocatorMatch, writer::RunWriter},
+    table::{FilterHash, Table, TableFile, writer::RunWriter},
     tree::{IndexLayout, Role, Run, split_by_key_space},
 };
 
@@ -225,43 +225,6 @@ impl Index {
             self.fill_row_cache(key, hash, &entry, &layout);
         }
         Ok(entry)
-    }
-
-    /// Returns the probable entry of `key` with the result of `read_value`, which must fail or return `None` unless the
-    /// value is that key's. After `None`, the caller uses [`Self::get`]. Does not wait for the device.
-    pub fn read_by_locator<T, E: From<IndexError>>(
-        &self,
-        key: &[u8],
-        read_value: impl FnOnce(Entry) -> Result<Option<T>, E>,
-    ) -> Result<Option<(Entry, T)>, E> {
-        let hash = hash_key(key);
-        let mut shard = self.lock_shard(hash);
-        if shard.caches.rows.get(key, hash).or_else(|| shard.memtable.get(key, hash)).is_some() {
-            return Ok(None);
-        }
-        drop(shard);
-        let layout = self.layout.load();
-        if layout
-            .frozen_memtables
-            .iter()
-            .any(|memtable| memtable.shards[get_shard_index(hash)].get(key, hash).is_some())
-        {
-            return Ok(None);
-        }
-        let runs = layout.trees.get(&get_key_space(key)).into_iter().flat_map(|tree| &tree.runs);
-        for table in runs.filter_map(|run| run.find_overlap(key, key)) {
-            let entry = match table.file.match_locator(&self.storage, key, &pin_epoch())? {
-                LocatorMatch::Absent => continue,
-                LocatorMatch::Unknown => break,
-                LocatorMatch::Probable(entry) => entry,
-            };
-            let Some(value) = read_value(entry)? else { break };
-            if RowCache::is_cacheable(key, &entry) {
-                self.fill_row_cache(key, hash, &entry, &layout);
-            }
-            return Ok(Some((entry, value)));
-        }
-        Ok(None)
     }
 
     /// Caches `entry`, which was found in `layout`, unless an insert or a repair may have replaced it.

@@ -6,7 +6,6 @@ pub(crate) mod cursor;
 pub(crate) mod fences;
 pub(crate) mod file_check;
 mod filter;
-pub(crate) mod locators;
 pub(crate) mod writer;
 
 use std::{
@@ -54,7 +53,6 @@ pub(crate) struct Root {
     pub partitions: Slots<Partition>,
     /// Empty unless [`TableFile::has_separate_filters`].
     filters: Slots<Filter>,
-    locators: Slots<locators::Locators>,
     samples: Vec<(Key, [u8; Entry::FIXED_SIZE])>,
 }
 
@@ -66,7 +64,6 @@ impl Root {
         Some(Self {
             partitions: Slots::new(fences.extents.len()),
             filters: Slots::new(0),
-            locators: Slots::new(fences.extents.len()),
             fences: fences.validate()?,
             samples,
         })

@@ -71,9 +71,6 @@ pub struct Arguments {
     /// cgroup's memory, at most 256MiB, and up to half of that memory for the index's filters]
     #[arg(long, env = "XALOG_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<u64>,
-    /// See `EngineOptions::uses_locators`
-    #[arg(long, hide = true)]
-    locators: bool,
     /// Memory for the buffered writes and locks of all branches; beyond it, new work is OVERLOADED
     /// [default: a quarter of the machine's or cgroup's memory, from 64MiB to 512MiB]
     #[arg(long, env = "XALOG_BRANCH_MEMORY", value_name = "SIZE", value_parser = parse_size)]
@@ -169,7 +166,6 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
     check_removed_variable()?;
     let mut engine = EngineOptions {
         syncs_inline: true,
-        uses_locators: arguments.locators,
         sync_interval: arguments.sync_interval,
         segment_size: arguments.segment_size,
         index_table_size: arguments.index_table_size,

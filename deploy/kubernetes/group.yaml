@@ -77,7 +77,6 @@ spec:
             - {name: XALOG_TLS_CERTIFICATE, value: /etc/xalog/tls/tls.crt}
             - {name: XALOG_TLS_KEY, value: /etc/xalog/tls/tls.key}
             - {name: XALOG_TLS_CA, value: /etc/xalog/tls/ca.crt}
-            - {name: XALOG_CACHE_SIZE, value: 2GiB}
           ports:
             - {name: grpc, containerPort: 7420}
             - {name: metrics, containerPort: 7421}

@@ -1,7 +1,7 @@
 //! The I/O of a start, a failover, a checkpoint and a follower's return, in a small store and in a large one.
 //!
 //! Only the manifest and the checkpoint list every segment. So the bytes may grow by a few of their entries for each
-//! segment, and the number of operations may not grow, except as each test states. Both stores have tombstones and retained outcomes.
+//! segment, and the number of operations may not grow. Both stores have tombstones and retained outcomes.
 
 use std::path::Path;
 
@@ -9,13 +9,13 @@ use xalog_engine::{
     EngineOptions,
     offline::generator::{StoreShape, generate_store},
 };
-use xalog_log::batch::BLOCK_SIZE;
 use xalog_platform::simulated_scheduler::{Delays, SimulatedScheduler, build_runtime};
 
 use super::*;
 use crate::{DATA_DIRECTORY, World, group::LIVENESS_TIMEOUT};
 
-const SEGMENT_COUNTS: [u64; 2] = [50, 450];
+/// Members save the headers of both, which they do not in a smaller store.
+const SEGMENT_COUNTS: [u64; 2] = [300, 900];
 /// The schedules differ by a few heartbeats, timers and index runs.
 const MAX_EXTRA_OPERATION_COUNT: u64 = 100;
 /// A segment's entry in a checkpoint, with its sample of an outcome, and in the manifest.
@@ -66,20 +66,16 @@ async fn measure_event(segment_count: u64, cause_event: &impl AsyncFn(&mut Fixtu
     [later[0] - earlier[0], later[1] - earlier[1]]
 }
 
-/// All members together may read or write each segment's entry `max_entry_count` times, and may open it and read its
-/// first block `max_header_count` times.
-fn check_growth(max_entry_count: u64, max_header_count: u64, cause_event: impl AsyncFn(&mut Fixture)) {
+/// All members together may read or write each segment's entry `max_entry_count` times.
+fn check_growth(max_entry_count: u64, cause_event: impl AsyncFn(&mut Fixture)) {
     let [[small_count, small_bytes], [large_count, large_bytes]] = SEGMENT_COUNTS.map(|segment_count| {
         let measure = async { timeout(LIVENESS_TIMEOUT, measure_event(segment_count, &cause_event)).await };
         build_runtime().block_on(measure).unwrap()
     });
     let extra_segment_count = SEGMENT_COUNTS[1] - SEGMENT_COUNTS[0];
-    let segment_bytes = max_entry_count * ENTRY_BYTES + max_header_count * BLOCK_SIZE as u64;
-    eprintln!(
-        "COUNTS {max_entry_count} {max_header_count}: {small_count} {large_count} {small_bytes} {large_bytes}"
-    );
+    let segment_bytes = max_entry_count * ENTRY_BYTES;
     assert!(
-        large_count <= small_count + MAX_EXTRA_OPERATION_COUNT + 2 * max_header_count * extra_segment_count,
+        large_count <= small_count + MAX_EXTRA_OPERATION_COUNT,
         "the operations grow from {small_count} to {large_count} with {SEGMENT_COUNTS:?} segments"
     );
     assert!(
@@ -88,38 +84,41 @@ fn check_growth(max_entry_count: u64, max_header_count: u64, cause_event: impl A
     );
 }
 
-/// The manifest would be written 60 times.
 #[test]
 fn io_of_periodic_positions_does_not_grow() {
-    check_growth(1, 0, async |fixture| {
+    check_growth(1, async |fixture| {
         for index in 0..60 {
             fixture.commit_on_leader(&format!("row-{index}")).await;
             sleep(Duration::from_millis(250)).await;
         }
+        fixture.commit_on_leader("last").await;
+        let log = fixture.leader_engine.get_log();
+        let sequence = log.get_durable_sequence();
+        sleep(Duration::from_millis(600)).await;
+        assert!(log.get_proven_sequence() >= sequence, "record {sequence} is not proven after 600 ms");
+        assert!(log.get_manifest().synced_sequence < sequence, "the manifest has taken record {sequence}");
     });
 }
 
 #[test]
 fn io_of_a_checkpoint_does_not_grow() {
-    check_growth(12, 0, async |fixture| {
+    check_growth(12, async |fixture| {
         fixture.commit_on_leader("after").await;
         fixture.leader_engine.write_checkpoint().await.unwrap();
     });
 }
 
-/// The new leader identifies its segments for its first file set.
 #[test]
-fn a_failover_reads_at_most_one_header_of_each_segment() {
-    check_growth(12, 1, async |fixture| {
+fn io_of_a_failover_does_not_grow() {
+    check_growth(12, async |fixture| {
         fixture.kill_process(LEADER_INDEX);
         fixture.commit_on_leader("after").await;
     });
 }
 
-/// Each member identifies its segments for the first file set.
 #[test]
-fn a_start_reads_at_most_one_header_of_each_segment() {
-    check_growth(32, MEMBER_COUNT as u64, async |fixture| {
+fn io_of_a_start_of_all_members_does_not_grow() {
+    check_growth(32, async |fixture| {
         (0..MEMBER_COUNT).for_each(|index| fixture.kill_process(index));
         (0..MEMBER_COUNT).for_each(|index| fixture.restart_process(index));
         fixture.commit_on_leader("after").await;
@@ -128,7 +127,7 @@ fn a_start_reads_at_most_one_header_of_each_segment() {
 
 #[test]
 fn io_of_a_followers_return_does_not_grow() {
-    check_growth(24, 0, async |fixture| {
+    check_growth(24, async |fixture| {
         fixture.kill_process(RETAINED_INDEX);
         for index in 0..10 {
             commit_value(&fixture.leader_engine, &format!("row-{index}"), 20_000).await;

@@ -262,6 +262,8 @@ async fn a_promoted_standby_equals_a_recovery() {
         pair.run_random_work(300 + 20 * seed as usize).await;
         // Promotion comes just before an installation, just after one, or at a random moment.
         if seed % 4 < 2 {
+            // Staging advances the replay of the installed checkpoint by only one step.
+            pair.send_batches();
             let pin = pair.stage_checkpoint().await;
             if seed % 4 == 0 {
                 pair.install_checkpoint(&pin);

@@ -1,13 +1,18 @@
-//! Whether the node has stopped, and why.
+//! When the node started, whether it has stopped, and why.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tokio::sync::{SetOnce, watch};
+use tokio::{
+    sync::{SetOnce, watch},
+    time::Instant,
+};
 use xalog_proto::ErrorCode;
 
 use crate::{error::Failure, request_error::RequestError};
 
 pub(crate) struct Lifetime {
+    /// The end of recovery or of the takeover.
+    pub start_time: Instant,
     /// Whether `failure` is set. Every request reads it.
     is_stopped: AtomicBool,
     /// A watch channel would wake its waiters in a random order, which a simulation cannot repeat.
@@ -19,6 +24,7 @@ pub(crate) struct Lifetime {
 impl Default for Lifetime {
     fn default() -> Self {
         Self {
+            start_time: Instant::now(),
             is_stopped: AtomicBool::new(false),
             failure: SetOnce::new(),
             running_tasks: watch::Sender::new(()),

@@ -35,6 +35,7 @@ pub mod known_timelines;
 mod large_record;
 mod linearizable_calls;
 mod lost_decisions;
+mod operator_delay;
 pub mod outcome_owners;
 pub mod prefetch;
 pub mod queries;
@@ -89,6 +90,9 @@ impl Node {
         if self.commit_holds.may_hold_request(&request) {
             let _wait = start_wait(WaitKind::Queue);
             hold_refusal = Box::pin(self.commit_holds.hold_request(&mut request)).await.err();
+        }
+        if let Some(delay) = self.find_operator_delay(&request) {
+            Box::pin(operator_delay::wait_for_operator_delay(delay)).await;
         }
         if self.lifetime.is_stopped() {
             return Err(self.lifetime.refuse_stopped());

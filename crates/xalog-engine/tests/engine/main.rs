@@ -27,6 +27,7 @@ mod lock_waits;
 mod log_order_scans;
 mod memtable_limit;
 mod misplaced_blocks;
+mod operator_delay;
 mod read_errors;
 mod regressions;
 mod rename;

@@ -47,10 +47,10 @@ public final class DecisionLog implements AutoCloseable {
     private static final System.Logger LOGGER = System.getLogger(DecisionLog.class.getName());
     private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long ALLOCATION_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long SOURCE_INTERVAL_MILLIS = 100;
+    private static final long SYNC_INTERVAL_MILLIS = 100;
 
     /** A null value removes its key. */
-    private record Update(Map<String, byte[]> changes, CompletableFuture<Void> completion) {
+    private record Update(Map<String, byte[]> changes, boolean needsSync, CompletableFuture<Void> completion) {
     }
 
     /** Both are null in a diskless log. */
@@ -68,6 +68,8 @@ public final class DecisionLog implements AutoCloseable {
     });
     /** The updates that are being written. Only the writer uses it. */
     private final List<Update> batch = new ArrayList<>();
+    /** The removals that the next synced batch must repeat; each value is null. Only the writer uses it. */
+    private final Map<String, byte[]> unsyncedRemovals = new HashMap<>();
 
     DecisionLog(LogFile file) throws IOException {
         this.file = file;
@@ -83,6 +85,8 @@ public final class DecisionLog implements AutoCloseable {
             lockedFile.close();
             throw exception;
         }
+        writer.scheduleWithFixedDelay(
+                () -> writeQueuedUpdates(true), SYNC_INTERVAL_MILLIS, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private DecisionLog() {
@@ -146,7 +150,7 @@ public final class DecisionLog implements AutoCloseable {
             throw new IOException(DISKLESS_PROPERTY + " is set, so a transaction can have only one resource, such as a"
                     + " FleetSession's; to use more, unset it and give the manager a name and a log directory");
         }
-        CompletableFuture<Void> completion = submitUpdate(newRecords);
+        CompletableFuture<Void> completion = submitUpdate(newRecords, true);
         while (true) {
             try {
                 completion.join();
@@ -161,10 +165,13 @@ public final class DecisionLog implements AutoCloseable {
         }
     }
 
-    /** Does not wait for the sync, so the record may reappear after a crash. Recovery then repeats its decision. */
+    /**
+     * Does not wait, and shares the sync of a later write, within 100 ms. So the record may reappear after a crash, and
+     * recovery then repeats its decision.
+     */
     public void removeRecord(String key) {
         if (records.remove(key) != null) {
-            submitUpdate(Collections.singletonMap(key, null));
+            submitUpdate(Collections.singletonMap(key, null), false);
         }
     }
 
@@ -172,53 +179,60 @@ public final class DecisionLog implements AutoCloseable {
      * Lets source add changes to every batch, and starts one every 100 ms if it has any. A record is therefore never
      * durable before the state that source had at its write.
      */
-    public synchronized void addChangeSource(Consumer<Map<String, byte[]>> source) {
-        if (changeSources.isEmpty() && !isDiskless()) {
-            writer.scheduleWithFixedDelay(
-                    this::writeQueuedUpdates, SOURCE_INTERVAL_MILLIS, SOURCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        }
+    public void addChangeSource(Consumer<Map<String, byte[]>> source) {
         changeSources.add(source);
     }
 
     /** Completes when every earlier update has been written or has failed. */
     public CompletableFuture<Void> flushUpdates() {
-        return submitUpdate(Map.of()).exceptionally(failure -> null);
+        return submitUpdate(Map.of(), true).exceptionally(failure -> null);
     }
 
-    private synchronized CompletableFuture<Void> submitUpdate(Map<String, byte[]> changes) {
+    private synchronized CompletableFuture<Void> submitUpdate(Map<String, byte[]> changes, boolean needsSync) {
         if (writer.isShutdown()) {
             return CompletableFuture.failedFuture(new IOException("it is closed"));
         }
-        Update update = new Update(changes, new CompletableFuture<>());
+        Update update = new Update(changes, needsSync, new CompletableFuture<>());
         // In this order, so that an OutOfMemoryError leaves no update queued. The task waits for this monitor.
-        writer.execute(this::writeQueuedUpdates);
+        writer.execute(() -> writeQueuedUpdates(false));
         updates.add(update);
         return update.completion();
     }
 
-    /** All updates that arrived during the previous sync share the next. */
-    private void writeQueuedUpdates() {
+    /** All updates that arrived during the previous sync share the next. forcesSync syncs even without a request. */
+    private void writeQueuedUpdates(boolean forcesSync) {
         Map<String, byte[]> changes = null;
         boolean isAppendStarted = false;
         try {
             synchronized (this) {
                 updates.drainTo(batch);
             }
-            changes = new HashMap<>();
+            if (batch.isEmpty() && !forcesSync) {
+                return;
+            }
+            changes = new HashMap<>(unsyncedRemovals);
+            boolean needsSync = forcesSync || file.needsRewrite();
+            // No decision depends on removals or on the sources' changes alone.
+            boolean syncsLength = false;
             for (Update update : batch) {
                 changes.putAll(update.changes());
+                needsSync |= update.needsSync();
+                syncsLength |= update.needsSync() && !update.changes().isEmpty();
             }
-            // No decision depends on the sources' changes alone.
-            boolean syncsLength = !changes.isEmpty();
+            Map<String, byte[]> payload = needsSync ? changes : new HashMap<>(changes);
             for (Consumer<Map<String, byte[]>> source : changeSources) {
-                source.accept(changes);
+                source.accept(payload);
             }
-            if (!changes.isEmpty()) {
+            if (!needsSync) {
+                unsyncedRemovals.putAll(changes);
+                file.writeUnsyncedBatch(encodeChanges(payload));
+            } else if (!changes.isEmpty()) {
                 if (file.needsRewrite()) {
                     file.rewriteFile(encodeChanges(records));
                 }
                 isAppendStarted = true;
                 file.appendBatch(encodeChanges(changes), syncsLength);
+                unsyncedRemovals.clear();
             }
         } catch (IOException | RuntimeException | Error failure) {
             if (isAppendStarted) {
@@ -330,7 +344,7 @@ public final class DecisionLog implements AutoCloseable {
 
     /** The writer's last task, so nothing is written after the lock is released. */
     private void closeFiles() {
-        writeQueuedUpdates();
+        writeQueuedUpdates(true);
         try (lockedFile) {
             file.close();
         } catch (IOException exception) {

@@ -151,6 +151,14 @@ class LogFile {
         syncedLength = newLength;
     }
 
+    /**
+     * Survives a crash of the process, but not of the machine. The next batch overwrites it, so it remains the only one
+     * that can be torn, and a failure needs no repair.
+     */
+    void writeUnsyncedBatch(byte[] payload) throws IOException {
+        writeBatch(channel, syncedLength, payload);
+    }
+
     /** The sync of an overwrite, unlike that of an append, does not wait for the file system's journal. */
     private void writeZeros(int offset) {
         nextFillOffset = offset + ZERO_FILL_BYTES;

@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -61,11 +62,21 @@ public final class TransactionRanges {
         currentRanges.merge(buildCurrentKey(series), new Range(sequenceNumber, sequenceNumber), Range::mergeRange);
     }
 
+    /** Lets the sync overlap the transaction's work. After the future, {@link #syncTransaction} rarely waits. */
+    public CompletableFuture<Void> startSync(String series, long sequenceNumber) {
+        addTransaction(series, sequenceNumber);
+        return isDurable(series, sequenceNumber) ? CompletableFuture.completedFuture(null) : log.flushUpdates();
+    }
+
+    private boolean isDurable(String series, long sequenceNumber) {
+        byte[] value = log.findRecord(buildCurrentKey(series));
+        return value != null && Range.decodeRange(value).containsNumber(sequenceNumber);
+    }
+
     /** Returns when the transaction is durably in a range. After an exception, it must not prepare. */
     public void syncTransaction(String series, long sequenceNumber) throws IOException {
         addTransaction(series, sequenceNumber);
-        byte[] value = log.findRecord(buildCurrentKey(series));
-        if (value == null || !Range.decodeRange(value).containsNumber(sequenceNumber)) {
+        if (!isDurable(series, sequenceNumber)) {
             // The change source supplies the record, so that concurrent callers cannot shrink it.
             log.writeRecords(Map.of());
         }

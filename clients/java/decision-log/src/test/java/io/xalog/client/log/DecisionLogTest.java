@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -104,6 +105,29 @@ class DecisionLogTest {
         Path copyPath = Files.copy(path, path.resolveSibling("copy"), REPLACE_EXISTING);
         try (DecisionLog copy = DecisionLog.openLog(copyPath)) {
             return copy.listRecords("").keySet();
+        }
+    }
+
+    @Test
+    void unsyncedRemovalsSurviveTheProcessAndTheBatchThatOverwritesThem() throws Exception {
+        Semaphore unsyncedWrites = new Semaphore(0);
+        AtomicReference<Set<String>> keysAfterCrash = new AtomicReference<>();
+        try (DecisionLog log = new DecisionLog(new LogFile(path) {
+            @Override
+            void writeUnsyncedBatch(byte[] payload) throws IOException {
+                super.writeUnsyncedBatch(payload);
+                keysAfterCrash.set(readKeysFromCopy());
+                unsyncedWrites.release();
+            }
+        })) {
+            // The timer's sync can take a removal first.
+            do {
+                log.writeRecords(Map.of("a", VALUE, "b", VALUE));
+                log.removeRecord("a");
+            } while (!unsyncedWrites.tryAcquire(5, TimeUnit.SECONDS));
+            assertEquals(Set.of("b"), keysAfterCrash.get());
+            log.writeRecords(Map.of("c", VALUE));
+            assertEquals(Set.of("b", "c"), readKeysFromCopy());
         }
     }
 

@@ -97,6 +97,9 @@ final class GuardedTransaction extends TransactionImple {
         if (resource != null) {
             checkedResources.add(resource);
         }
+        if (checkedResources.size() > 1 && checkedResources.get(0) != resource) {
+            HistorySynchronization.startSync(this);
+        }
         boolean isEnlisted = super.enlistResource(resource, parameters);
         if (isEnlisted && markedResources.stream().noneMatch(marked -> marked == resource)
                 && PostgresTransactions.setMarker(resource)) {

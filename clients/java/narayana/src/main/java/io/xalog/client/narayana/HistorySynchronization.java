@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.transaction.xa.XAResource;
 
 /**
@@ -30,6 +31,8 @@ final class HistorySynchronization implements Synchronization {
     private final long factoryCloseCount = HibernateFactories.countClosedFactories();
     /** The latest registration behind the other synchronizations, or null. */
     private SynchronizationImple lastRecord;
+    /** Null until {@link #startSync}. */
+    private volatile CompletableFuture<Void> earlySync;
 
     private HistorySynchronization(
             ProcessHistory history, TwoPhaseCoordinator coordinator, TransactionImple transaction) {
@@ -66,6 +69,14 @@ final class HistorySynchronization implements Synchronization {
         }
     }
 
+    /** For the enlistment of a second resource, which makes a prepare likely. */
+    static void startSync(TransactionImple transaction) {
+        if (transaction.getTxLocalResource(HistorySynchronization.class) instanceof HistorySynchronization target
+                && target.earlySync == null) {
+            target.earlySync = target.history.startSync(target.coordinator.get_uid());
+        }
+    }
+
     @Override
     public void beforeCompletion() {
         boolean mayBeFollowed = mayBeFollowed();
@@ -74,6 +85,9 @@ final class HistorySynchronization implements Synchronization {
         }
         checkResources();
         CompletionStatus.wrapSynchronizations(coordinator);
+        if (earlySync != null) {
+            earlySync.join();
+        }
         try {
             // A single resource commits in one phase, and must not depend on the log.
             if (transaction.getResources().size() > 1 || mayBeFollowed) {

@@ -10,6 +10,7 @@ import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.TransactionRanges;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.transaction.xa.Xid;
 
@@ -44,6 +45,11 @@ final class ProcessHistory implements XAResourceOrphanFilter {
     void addTransaction(Uid uid) {
         UidFields fields = UidFields.parseUid(uid);
         ranges.addTransaction(fields.process(), fields.counter());
+    }
+
+    CompletableFuture<Void> startSync(Uid uid) {
+        UidFields fields = UidFields.parseUid(uid);
+        return ranges.startSync(fields.process(), fields.counter());
     }
 
     void syncTransaction(Uid uid) throws IOException {

@@ -121,10 +121,10 @@ final class XalogXaResource extends AbstractXaResource<Branch> implements Serial
     }
 
     private void commitPrepared(XalogXid xid, Branch branch) throws XAException {
-        StoreStub.Decision decision = branch == null ? startCommitWithoutBranch(xid) : branch.startCommit();
-        new XaDecisions(xid, true, branch != null).waitForResults(List.of(decision));
-        if (branch != null) {
-            SiblingRequests.startCommits(branch);
+        if (branch == null) {
+            new XaDecisions(xid, true, false).waitForResults(List.of(startCommitWithoutBranch(xid)));
+        } else {
+            SiblingRequests.commitBranch(branch);
         }
     }
 

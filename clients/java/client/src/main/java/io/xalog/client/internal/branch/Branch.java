@@ -66,6 +66,9 @@ public final class Branch extends XaBranch {
     private MultiplexStream voteStream;
     /** That of the unmarked vote. It is set before the vote is sent, and a repetition does not change it. */
     private volatile ByteString voteContext = NO_VOTE_CONTEXT;
+    private volatile long voteStartNanos;
+    /** The latest request for the unmarked vote, or null. */
+    private volatile StoreCall voteCall;
 
     // The fields below are written under the monitor, which is never held during a request.
     /** The node may hold locks for this branch. */
@@ -77,7 +80,7 @@ public final class Branch extends XaBranch {
     private volatile BranchState reportedState = BranchState.BRANCH_STATE_UNSPECIFIED;
     /** A prepare that the manager has not called yet. Until it does, the branch cannot commit. */
     private volatile Request earlyVote;
-    private volatile StoreStub.Decision earlyCommit;
+    private volatile StoreStub.Decision commit;
     private final AtomicReference<StoreStub.Decision> earlyRollback = new AtomicReference<>();
 
     /**
@@ -433,8 +436,16 @@ public final class Branch extends XaBranch {
     Request startUnmarkedVote(boolean mayVoteReadOnly, boolean completesBranch) {
         if (voteContext.equals(NO_VOTE_CONTEXT)) {
             voteContext = ManagerAdapter.buildCoordinatorContext(this);
+            voteStartNanos = System.nanoTime();
         }
-        return startVote(mayVoteReadOnly, voteContext, parent != null, completesBranch);
+        Request vote = startVote(mayVoteReadOnly, voteContext, parent != null, completesBranch);
+        voteCall = vote.getCall();
+        return vote;
+    }
+
+    /** Whether a commit that is sent now precedes any operator's decision, unless a process pauses. */
+    public boolean isProtectedFromOperators() {
+        return voteCall != null && OperatorDelay.protectsVote(voteCall, voteStartNanos);
     }
 
     /** The vote fails with that stream, so it cannot outlive the history point and the proof that it relies on. */
@@ -476,15 +487,17 @@ public final class Branch extends XaBranch {
         return new Request(List.of(), completesBranch, () -> store.getStub().startExecute(request, voteStream));
     }
 
-    /** Sends the request of {@link #startCommit}. Requires the manager's decision, so a duplicate is harmless. */
-    public void startEarlyCommit() {
-        if (mayCommit() && !hasFailed()) {
-            earlyCommit = startCommit();
+    /** Requires the manager's decision, so a duplicate is harmless. A repeated call returns the same request. */
+    public StoreStub.Decision startCommit() {
+        if (commit == null) {
+            commit = store.getStub().startCommit(getXid());
         }
+        return commit;
     }
 
-    public StoreStub.Decision startCommit() {
-        return earlyCommit == null ? store.getStub().startCommit(getXid()) : earlyCommit;
+    /** Whether the branch has voted yes, so that its commit may precede the manager's call. */
+    public boolean isPrepared() {
+        return mayCommit() && !hasFailed();
     }
 
     /** Unless it throws {@link OutcomeUnknownException}, a failure means that the branch is rolled back. */

@@ -13,6 +13,7 @@ import io.xalog.client.internal.Futures;
 import io.xalog.client.internal.branch.Branch;
 import io.xalog.client.internal.branch.BranchTable;
 import io.xalog.client.internal.branch.FleetBranch;
+import io.xalog.client.internal.branch.OperatorDelay;
 import io.xalog.client.internal.branch.ParallelRequests;
 import io.xalog.client.internal.commit.MarkedTransaction.Voter;
 import io.xalog.client.internal.commit.ParticipantStates.Resolution;
@@ -35,8 +36,6 @@ public final class OneSyncCommit {
     /** These bound the wait for a decision's response, which can only reveal an operator's contrary one. */
     private static final long PREPARED_ROLLBACK_TIMEOUT_MILLIS = 5000;
     private static final long UNANSWERED_ROLLBACK_TIMEOUT_MILLIS = 1000;
-    /** Votes that take this long leave time for an operator's rollback, so the caller waits for the commits too. */
-    private static final long SLOW_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** The latest commits that were reported as unknown, by both the manager's XID and the ordered one. */
     private static final Cache<XalogXid, OneSyncCommit> UNKNOWN_COMMITS =
             CacheBuilder.newBuilder().maximumSize(2 * MAX_UNKNOWN_COUNT).build();
@@ -192,7 +191,8 @@ public final class OneSyncCommit {
         CompletableFuture<Boolean> mayRelease = CompletableFuture.completedFuture(report != Outcome.MIXED);
         MultiplexRequest decision = branches.isEmpty() ? null : MarkedTransaction.buildDecision(orderedXid, isCommit);
         CompletableFuture<Boolean> isSplit = CompletableFuture.completedFuture(false);
-        boolean hasSlowVotes = System.nanoTime() - startNanos >= SLOW_VOTE_NANOS;
+        // Such votes leave time for an operator's rollback, so the caller waits for the commits too.
+        boolean hasSlowVotes = System.nanoTime() - startNanos >= OperatorDelay.YOUNG_VOTE_NANOS;
         for (Branch branch : branches) {
             if (report == Outcome.ROLLED_BACK) {
                 branch.recordRollbackDecision();

@@ -32,6 +32,8 @@ public final class MultiplexStream extends ClientCall.Listener<MultiplexResponse
     /** Null until the members change. */
     private List<String> updatedAddresses;
     private volatile Status closeStatus;
+    /** The node's. 0 before the handshake. */
+    private volatile int protocolVersion;
     /** The value of responseCount at which the failure detector last found the stream silent. */
     private volatile long silentResponseCount = -1;
     // Written only by the listener methods, which run on one event loop.
@@ -73,7 +75,7 @@ public final class MultiplexStream extends ClientCall.Listener<MultiplexResponse
     }
 
     /** After NOT_LEADER, the stream stays open only for the responses that are still due. */
-    boolean acceptsRequests() {
+    public boolean acceptsRequests() {
         return !isClosed() && !isDeposed && !channel.hasLostEventLoop();
     }
 
@@ -86,6 +88,14 @@ public final class MultiplexStream extends ClientCall.Listener<MultiplexResponse
 
     public boolean hasPendingRequests() {
         return !pendingRequests.isEmpty();
+    }
+
+    public int getProtocolVersion() {
+        return protocolVersion;
+    }
+
+    public void setProtocolVersion(int version) {
+        protocolVersion = version;
     }
 
     /** False only while the node would report such a vote by itself. */

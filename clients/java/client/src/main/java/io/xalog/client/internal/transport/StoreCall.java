@@ -116,7 +116,8 @@ public final class StoreCall {
         stream = null;
     }
 
-    private synchronized MultiplexStream findStream() {
+    /** The stream that carried the request. Null while no node can have acted on it. */
+    public synchronized MultiplexStream findStream() {
         return stream;
     }
 

@@ -209,6 +209,7 @@ public final class StreamOpener {
         if (currentMemory != checkedMemory) {
             checkMemory(currentMemory, stream, info.getPoint().getStoreId(), timeout);
         }
+        stream.setProtocolVersion(info.getProtocolVersion());
         stream.watchMembers(info.getMemberAddressesList(), members::recordMembers);
         synchronized (this) {
             handshakePoint = info.getPoint();

@@ -2,7 +2,9 @@ package io.xalog.client.internal.xa;
 
 import io.xalog.client.internal.branch.Branch;
 import io.xalog.client.internal.branch.BranchTable;
+import io.xalog.client.internal.transport.StoreStub;
 import java.util.List;
+import javax.transaction.xa.XAException;
 
 /**
  * Sends the requests that a manager is about to make one after another, so that their syncs overlap. Each XA call
@@ -34,13 +36,34 @@ public final class SiblingRequests {
         }
     }
 
-    /** Requires that the branch has committed: if its first commit finds a rollback, Narayana rolls back the rest. */
-    public static void startCommits(Branch branch) {
-        for (Branch sibling : BranchTable.listSiblingGroup(branch)) {
-            if (sibling != branch) {
-                sibling.startEarlyCommit();
+    /**
+     * For the manager's commit of the branch. If its first commit finds a rollback, Narayana rolls back the rest. So
+     * the siblings' commits wait for this one, unless no operator can have decided the branch.
+     */
+    public static void commitBranch(Branch branch) throws XAException {
+        boolean isSimultaneous = branch.isProtectedFromOperators();
+        StoreStub.Decision commit = branch.startCommit();
+        List<StoreStub.Decision> siblingCommits = isSimultaneous ? startCommits(branch) : List.of();
+        XaDecisions results = new XaDecisions(branch.getXid(), true, true);
+        try {
+            results.waitForResults(List.of(commit));
+        } catch (XAException failure) {
+            if (failure.errorCode == XAException.XA_HEURRB) {
+                // After a pause. Unless they have rolled back too, this reports a mixed outcome instead.
+                results.waitForResults(siblingCommits);
             }
+            throw failure;
         }
+        if (!isSimultaneous) {
+            startCommits(branch);
+        }
+    }
+
+    private static List<StoreStub.Decision> startCommits(Branch branch) {
+        return BranchTable.listSiblingGroup(branch).stream()
+                .filter(sibling -> sibling != branch && sibling.isPrepared())
+                .map(Branch::startCommit)
+                .toList();
     }
 
     /** For the manager's rollback of the branch, so that its siblings do not keep their locks meanwhile. */

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.ConditionFailedException;
+import io.xalog.client.DeferringManager;
 import io.xalog.client.FleetFixture;
 import io.xalog.client.FleetResources;
 import io.xalog.client.FleetSession;
@@ -24,7 +25,6 @@ import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogFleet;
 import io.xalog.client.XalogXid;
-import io.xalog.client.internal.branch.FleetBranch;
 import io.xalog.client.internal.recovery.OneSyncResolver;
 import io.xalog.testing.XalogGroup;
 import io.xalog.v1.BranchState;
@@ -395,16 +395,15 @@ class OneSyncCommitTest extends FleetFixture {
     void voteThatPrecedesTheConnectionToAStoreWithAnAcceptedLossIsResolved() throws Exception {
         useFleet(LONG_TIMEOUT);
         stopScans();
+        // So that the vote is the branch's first request.
+        DeferringManager manager = closeAfterTest(DeferringManager.startManager(directory, fleet.getClients()));
         killStore(1);
         nodes.get(1).acceptDataLoss();
         waitUntilConnected(observers.get(1));
         proxies.forEach(proxy -> proxy.disconnectAtVote(Fault.NONE));
         Retries.runTransaction(LONG_TIMEOUT, () -> {
-            Xid attemptXid = createXid();
+            Xid attemptXid = manager.createXid();
             resource.start(attemptXid, XAResource.TMNOFLAGS);
-            // As under Narayana, so that the vote is the branch's first request.
-            getAccessibleField(FleetBranch.class, "mayDeferLocks")
-                    .set(FleetBranch.findBranch(XalogXid.copyOf(attemptXid)), true);
             putOnBoth(getSession(0), getSession(1));
             resource.end(attemptXid, XAResource.TMSUCCESS);
             resource.commit(attemptXid, true);

@@ -107,6 +107,18 @@ def test_node_with_an_older_protocol_version_gets_no_request(mock_node, connect)
     assert mock_node.requests == []
 
 
+def test_node_of_protocol_version_1_gets_no_fields(mock_node, connect):
+    client = connect(mock_node.endpoint, store_id="0" * 32)
+    for send_request in (
+        lambda: client.get_ranges(b"key", (0, 1)),
+        lambda: client.begin_transaction().get_ranges(b"key", (0, 1)),
+        lambda: client.begin_transaction().update(b"key", xalog.FieldAdd(0, 1)),
+    ):
+        with pytest.raises(xalog.XalogError, match=r"protocol version 1, .* ranged gets require 2"):
+            xalog.run_with_retries(send_request)
+    assert mock_node.requests == []
+
+
 def test_conflicting_threads_each_commit_once(client):
     def run_transaction(_):
         return xalog.run_with_retries(lambda: add_one(client), timeout=120)

@@ -28,11 +28,6 @@ fn convert_to_milliseconds(duration: Duration) -> Option<u32> {
     Some(duration.as_millis().try_into().unwrap_or(u32::MAX))
 }
 
-fn has_empty_result(operation: &Operation) -> bool {
-    use operation::Kind::{Check, Delete, Increment, Put};
-    matches!(operation.kind, Some(Put(_) | Delete(_) | Check(_) | Increment(_)))
-}
-
 impl Branch {
     /// Sends nothing: the first `execute` starts the branch on the node.
     pub fn new(client: &Client, xid: Xid) -> Self {
@@ -204,7 +199,8 @@ impl Branch {
             ..ExecuteRequest::default()
         };
         self.attempt.inspect(|attempt| attempt.annotate_request(&mut request));
-        let write_count = request.operations.iter().all(has_empty_result).then_some(request.operations.len());
+        let write_count =
+            request.operations.iter().all(Operation::has_empty_result).then_some(request.operations.len());
         let response = match self.client.execute(request).await {
             Err(error) if error.is_outcome_unknown() && self.attempt.is_some() && self.client.is_group() => {
                 return Box::pin(self.settle_execute(error, write_count)).await;

@@ -24,8 +24,8 @@ use tokio::{
 use tonic::{Code, Status, Streaming, body::Body, client::Grpc, codegen::http};
 use tower::ServiceExt;
 use xalog_proto::{
-    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MIN_PROTOCOL_VERSION, Request,
-    Response,
+    ErrorCode, FIELDS_PROTOCOL_VERSION, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
+    MIN_PROTOCOL_VERSION, Request, Response,
 };
 
 use crate::{
@@ -60,6 +60,8 @@ pub(crate) enum Phase {
 pub(crate) struct State {
     pub phase: Phase,
     pub history_point: Option<HistoryPoint>,
+    /// That of the latest handshake. The members of a group may differ.
+    protocol_version: u32,
     pub response_count: u64,
     /// Every `Client` handle has been dropped.
     pub is_closed: bool,
@@ -113,6 +115,7 @@ impl Connection {
         let state = State {
             phase: Phase::Idle,
             history_point: options.known_point.clone(),
+            protocol_version: 0,
             response_count: 0,
             is_closed: false,
             stream_number: 0,
@@ -149,6 +152,9 @@ impl Connection {
         let is_idle = matches!(state.phase, Phase::Idle);
         match &state.phase {
             Phase::Down(error) if !wait_for_ready => return pending.fail_request(error.clone()),
+            Phase::Connected if pending.has_fields && state.protocol_version < FIELDS_PROTOCOL_VERSION => {
+                return pending.fail_request(self.create_version_error(state.protocol_version));
+            }
             Phase::Idle => state.phase = Phase::Connecting,
             _ => {}
         }
@@ -172,6 +178,15 @@ impl Connection {
 
     fn create_not_sent_error(&self, reason: &str) -> ClientError {
         ClientError::NotSent { endpoint: self.members.endpoint.clone(), reason: reason.into() }
+    }
+
+    /// The node would ignore the ranges of a get, and return the whole value.
+    fn create_version_error(&self, protocol_version: u32) -> ClientError {
+        ClientError::InvalidArgument(format!(
+            "node {} has protocol version {protocol_version}, and field updates and ranged gets require \
+             {FIELDS_PROTOCOL_VERSION}; upgrade every member",
+            self.members.endpoint
+        ))
     }
 
     /// `None` until a store is pinned.
@@ -345,12 +360,17 @@ impl Connection {
             Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse {
                 point: Some(point),
                 member_addresses,
+                protocol_version,
                 ..
             }))) => {
                 self.members.record_members(member_addresses);
                 let mut state = self.state.lock();
                 state.leader = Some(Leader { incarnation: point.incarnation, ..leader });
                 state.history_point = Some(point);
+                state.protocol_version = protocol_version;
+                if protocol_version < FIELDS_PROTOCOL_VERSION {
+                    state.requests.fail_unsent_with_fields(&self.create_version_error(protocol_version));
+                }
                 state.phase = Phase::Connected;
                 self.failure_detector.set_unresponsive(false);
                 state.response_count += 1;

@@ -23,7 +23,28 @@ pub enum ClientError {
     UndeliveredCommit(Box<ClientError>),
 }
 
+/// The bound or check that does not hold.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FailedCondition<'a> {
+    pub key: &'a [u8],
+    /// The index in the operations that the caller has passed for this store.
+    pub operation_index: usize,
+    /// The index in an update's fields or a get's ranges. `None` for other operations, and if the key is absent.
+    pub field_index: Option<usize>,
+}
+
 impl ClientError {
+    /// `None` for another error, and for a node of protocol version 1, which reports only `operation_index`.
+    pub fn get_failed_condition(&self) -> Option<FailedCondition<'_>> {
+        let error = self.get_node_error()?;
+        let condition = error.failed_condition.as_ref()?;
+        Some(FailedCondition {
+            key: &condition.key,
+            operation_index: error.operation_index? as usize,
+            field_index: condition.field_index.map(|index| index as usize),
+        })
+    }
+
     /// Whether the same work may succeed later. An `Execute` is retried only under a new XID, after
     /// `Rollback` has settled the old one; every other request is idempotent and can be resent.
     pub fn is_retryable(&self) -> bool {

@@ -1,6 +1,9 @@
 //! Constructors for [`Operation`]. `xalog.proto` defines what each one does.
 
-use xalog_proto::{Add, Check, Delete, Get, Increment, Operation, Put, Scan, operation::Kind};
+use xalog_proto::{
+    Add, ByteRange, Check, Delete, FieldAdd, FieldCheck, FieldOperation, Get, Increment, Operation, Put,
+    Scan, Update, field_operation, operation::Kind,
+};
 
 fn wrap_kind(kind: Kind) -> Operation {
     Operation { kind: Some(kind) }
@@ -16,6 +19,21 @@ pub fn get_for_update(key: impl Into<Vec<u8>>) -> Operation {
 
 pub fn get_committed(key: impl Into<Vec<u8>>) -> Operation {
     with_read_committed(get(key))
+}
+
+/// Returns the concatenation of 1 to 64 ranges of the value, each an offset and a length, and locks only those bytes.
+///
+/// # Panics
+///
+/// If `ranges` is empty, for which the node would return the whole value.
+pub fn get_ranges(key: impl Into<Vec<u8>>, ranges: impl IntoIterator<Item = (u32, u32)>) -> Operation {
+    wrap_kind(Kind::Get(build_ranged_get(key, ranges)))
+}
+
+pub(crate) fn build_ranged_get(key: impl Into<Vec<u8>>, ranges: impl IntoIterator<Item = (u32, u32)>) -> Get {
+    let ranges: Vec<_> = ranges.into_iter().map(|(offset, length)| ByteRange { offset, length }).collect();
+    assert!(!ranges.is_empty(), "ranges is empty; expected at least 1 range");
+    Get { key: key.into(), ranges, ..Get::default() }
 }
 
 pub fn put(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Operation {
@@ -38,6 +56,23 @@ pub fn increment(
     maximum: Option<i64>,
 ) -> Operation {
     wrap_kind(Kind::Increment(Increment { key: key.into(), delta, minimum, maximum }))
+}
+
+/// Runs 1 to 64 of [`add_to_field`] and [`check_field`] on an existing value. It locks only their bytes, so branches
+/// share the key.
+pub fn update(key: impl Into<Vec<u8>>, fields: impl Into<Vec<FieldOperation>>) -> Operation {
+    wrap_kind(Kind::Update(Update { key: key.into(), fields: fields.into() }))
+}
+
+/// Like [`increment`], on the 8 bytes at `offset`.
+pub fn add_to_field(offset: u32, delta: i64, minimum: Option<i64>, maximum: Option<i64>) -> FieldOperation {
+    FieldOperation { kind: Some(field_operation::Kind::Add(FieldAdd { offset, delta, minimum, maximum })) }
+}
+
+/// Requires that the bytes at `offset` equal `expected_value`, until the branch is decided.
+pub fn check_field(offset: u32, expected_value: impl Into<Vec<u8>>) -> FieldOperation {
+    let check = FieldCheck { offset, expected_value: expected_value.into() };
+    FieldOperation { kind: Some(field_operation::Kind::Check(check)) }
 }
 
 /// `None` expects the key to be absent.

@@ -16,6 +16,8 @@ pub(crate) struct PendingRequest {
     pub inbox: Arc<Inbox>,
     pub tag: u32,
     pub deadline: Instant,
+    /// An older node than `FIELDS_PROTOCOL_VERSION` must not get the request.
+    pub has_fields: bool,
 }
 
 impl PendingRequest {
@@ -116,6 +118,10 @@ impl RequestTable {
         self.fail_matching(|is_sent, _| (!is_sent).then(|| error.clone()));
     }
 
+    pub fn fail_unsent_with_fields(&mut self, error: &ClientError) {
+        self.fail_matching(|is_sent, request| (!is_sent && request.has_fields).then(|| error.clone()));
+    }
+
     /// Fails every unsent request, unless all of them follow `request_id`.
     pub fn fail_unsent_through(&mut self, request_id: u64, reason: &str) {
         if self.unsent.get_first_request_id().is_some_and(|first_id| first_id <= request_id) {
@@ -131,18 +137,18 @@ impl RequestTable {
         let (endpoint, reason): (_, Arc<str>) = (self.endpoint.clone(), "the request timed out".into());
         let unanswered = ClientError::Unanswered { endpoint: endpoint.clone(), reason: reason.clone() };
         let not_sent = connection_error.cloned().unwrap_or(ClientError::NotSent { endpoint, reason });
-        self.fail_matching(|is_sent, deadline| {
-            (deadline <= now).then(|| if is_sent { unanswered.clone() } else { not_sent.clone() })
+        self.fail_matching(|is_sent, request| {
+            (request.deadline <= now).then(|| if is_sent { unanswered.clone() } else { not_sent.clone() })
         });
         self.next_deadline = self.pending.values().map(|request| request.deadline).min();
     }
 
-    fn fail_matching(&mut self, get_error: impl Fn(bool, Instant) -> Option<ClientError>) {
+    fn fail_matching(&mut self, get_error: impl Fn(bool, &PendingRequest) -> Option<ClientError>) {
         let first_unsent_id = self.unsent.get_first_request_id().unwrap_or(u64::MAX);
         let failures: Vec<(u64, ClientError)> = self
             .pending
             .iter()
-            .filter_map(|(&id, request)| Some((id, get_error(id < first_unsent_id, request.deadline)?)))
+            .filter_map(|(&id, request)| Some((id, get_error(id < first_unsent_id, request)?)))
             .collect();
         for (request_id, error) in failures {
             self.remove_request(request_id).expect("the request was just listed").fail_request(error);

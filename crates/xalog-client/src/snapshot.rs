@@ -14,7 +14,10 @@ use xalog_proto::{
     ReleaseSnapshotRequest, Request, Response, Scan, operation::Kind,
 };
 
-use crate::{Attempt, Client, ClientError, response_codec::create_malformed_response_error};
+use crate::{
+    Attempt, Client, ClientError, operation::build_ranged_get,
+    response_codec::create_malformed_response_error,
+};
 
 /// Makes one attempt to create a snapshot of `request.store_count` stores, and returns its ID and position on each.
 ///
@@ -170,6 +173,16 @@ impl Snapshot {
     /// The result has `value` and `has_undecided_write`.
     pub async fn get(&self, key: impl Into<Vec<u8>>) -> Result<OperationResult, ClientError> {
         self.run_read(|snapshot_id| Kind::Get(Get { key: key.into(), snapshot_id, ..Get::default() })).await
+    }
+
+    /// Like [`Self::get`], for the bytes of [`crate::operation::get_ranges`].
+    pub async fn get_ranges(
+        &self,
+        key: impl Into<Vec<u8>>,
+        ranges: impl IntoIterator<Item = (u32, u32)>,
+    ) -> Result<OperationResult, ClientError> {
+        let get = build_ranged_get(key, ranges);
+        self.run_read(|snapshot_id| Kind::Get(Get { snapshot_id, ..get })).await
     }
 
     /// Yields every page of `scan`, whose `limit` is that of one page.

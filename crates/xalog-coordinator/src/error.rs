@@ -1,6 +1,6 @@
 use std::{fmt, time::Duration};
 
-use xalog_client::ClientError;
+use xalog_client::{ClientError, FailedCondition};
 use xalog_log::LogError;
 use xalog_proto::{BranchState, ErrorCode, Xid};
 
@@ -101,6 +101,14 @@ pub enum TransactionError {
 }
 
 impl TransactionError {
+    /// The index of the node that has refused an operation, and that operation's condition.
+    pub fn get_failed_condition(&self) -> Option<(usize, FailedCondition<'_>)> {
+        match self {
+            Self::Node { node_index, source } => Some((*node_index, source.get_failed_condition()?)),
+            _ => None,
+        }
+    }
+
     /// Whether the same work may succeed in a new transaction.
     pub fn is_retryable(&self) -> bool {
         match self {

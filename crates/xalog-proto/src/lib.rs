@@ -35,6 +35,8 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 pub const PROTOCOL_VERSION: u32 = 2;
 /// The oldest [`GetStoreInfoResponse::protocol_version`] that a client accepts.
 pub const MIN_PROTOCOL_VERSION: u32 = 1;
+/// The first [`GetStoreInfoResponse::protocol_version`] that has [`Update`] and [`Get::ranges`].
+pub const FIELDS_PROTOCOL_VERSION: u32 = 2;
 /// The largest encoded request that a node accepts: a 64 MiB branch with its framing.
 pub const MAX_REQUEST_SIZE: usize = 72 << 20;
 /// The longest `global_transaction_id` and the longest `branch_qualifier`, as XA specifies.
@@ -63,6 +65,44 @@ pub fn compute_contention_weight(wait_time_us: u64, conflict_count: u64) -> u64 
 }
 
 impl Operation {
+    pub fn is_write(&self) -> bool {
+        use operation::Kind::*;
+        match &self.kind {
+            Some(Put(_) | Delete(_) | Add(_) | Increment(_)) => true,
+            Some(Update(update)) => update.has_add(),
+            Some(Get(_) | Scan(_) | Check(_)) | None => false,
+        }
+    }
+
+    /// Whether its result on success is always the default [`OperationResult`].
+    pub fn has_empty_result(&self) -> bool {
+        use operation::Kind::*;
+        match &self.kind {
+            Some(Put(_) | Delete(_) | Increment(_) | Update(_) | Check(_)) => true,
+            Some(Get(_) | Scan(_) | Add(_)) | None => false,
+        }
+    }
+
+    /// Whether the response may be `CONDITION_FAILED`.
+    pub fn may_fail_condition(&self) -> bool {
+        use operation::Kind::*;
+        match &self.kind {
+            Some(Add(_) | Increment(_) | Update(_) | Check(_)) => true,
+            Some(Get(get)) => !get.ranges.is_empty(),
+            Some(Put(_) | Delete(_) | Scan(_)) | None => false,
+        }
+    }
+
+    /// Whether it needs a node of [`FIELDS_PROTOCOL_VERSION`].
+    pub fn has_fields(&self) -> bool {
+        use operation::Kind::*;
+        match &self.kind {
+            Some(Update(_)) => true,
+            Some(Get(get)) => !get.ranges.is_empty(),
+            Some(Put(_) | Delete(_) | Add(_) | Increment(_) | Scan(_) | Check(_)) | None => false,
+        }
+    }
+
     /// Reads no row, and keeps the snapshot from expiring.
     pub fn for_renewal(snapshot_id: u64) -> Self {
         let empty_scan = Scan { start_key: vec![0], end_key: vec![0], snapshot_id, ..Scan::default() };
@@ -125,6 +165,15 @@ impl Update {
 }
 
 impl Request {
+    /// Empty for calls other than `Execute` and `Read`.
+    pub fn get_operations(&self) -> &[Operation] {
+        match self {
+            Self::Execute(request) => &request.operations,
+            Self::Read(request) => &request.operations,
+            _ => &[],
+        }
+    }
+
     /// `None` if the call has no XID, or the field is unset.
     pub fn get_xid(&self) -> Option<&Xid> {
         match self {

@@ -20,7 +20,7 @@ from xalog._errors import (
 )
 from xalog._fleet import Fleet
 from xalog._fleet_file import FleetFileError
-from xalog._operations import OperationBatch
+from xalog._operations import FieldAdd, FieldCheck, OperationBatch
 from xalog._request_threads import RequestThreads
 from xalog._retry import run_with_retries
 from xalog._snapshot import FleetSnapshot, Snapshot
@@ -36,6 +36,8 @@ __all__ = [
     "CommittedBranch",
     "ConditionFailedError",
     "ErrorCode",
+    "FieldAdd",
+    "FieldCheck",
     "Fleet",
     "FleetFileError",
     "FleetSnapshot",

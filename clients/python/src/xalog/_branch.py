@@ -22,6 +22,8 @@ from xalog._decisions import (
 )
 from xalog._errors import AlreadyDecidedError, ErrorCode, OutcomeUnknownError, UnavailableError, XalogError
 from xalog._operations import (
+    FieldAdd,
+    FieldCheck,
     OperationBatch,
     build_add,
     build_check,
@@ -29,6 +31,7 @@ from xalog._operations import (
     build_get,
     build_increment,
     build_put,
+    build_update,
     decode_sum,
     decode_value,
 )
@@ -124,6 +127,15 @@ class _Session(Reader):
         those branches commit, and waits as for a lock if that depends on their outcomes.
         """
         self._run_operation(lambda: build_increment(key, delta, minimum, maximum))
+
+    @_abort_on_exception
+    def update(self, key: bytes, *fields: FieldAdd | FieldCheck) -> None:
+        """Runs 1 to 64 operations on the fields of an existing value of at most 4,096 bytes.
+
+        It locks only their bytes, so branches share the key. Raises ConditionFailedError for a failed bound
+        or check, an absent key, or a value that ends before a field does.
+        """
+        self._run_operation(lambda: build_update(key, fields))
 
     @_abort_on_exception
     def check(self, key: bytes, expected_value: bytes | None) -> None:

@@ -229,7 +229,7 @@ class _Worker:
             if not self._should_continue():
                 raise ConnectError(CLOSED_ERROR)
             response = stream.run_request(handshake, timeout)
-            version = response.get_store_info.protocol_version
+            version = stream.protocol_version = response.get_store_info.protocol_version
             if response.HasField("get_store_info") and version < _PROTOCOL_VERSION:
                 # It would ignore the request fields that it does not know.
                 response.error.code = proto.ERROR_CODE_INVALID_ARGUMENT

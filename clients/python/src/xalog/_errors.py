@@ -71,7 +71,14 @@ class LockConflictError(XalogError):
 
 
 class ConditionFailedError(XalogError):
-    """A `check`, an `add` or an `increment` failed."""
+    """A bound or a check does not hold, or a value lacks a field."""
+
+    key: bytes | None = None
+    """None only from a node of protocol version 1."""
+    operation_index: int = 0
+    """The index in the `OperationBatch`, or 0 for a single operation."""
+    field_index: int | None = None
+    """The index in the fields of `update` or in the ranges of `get_ranges`. None if the key is absent."""
 
 
 class AlreadyDecidedError(XalogError):
@@ -156,9 +163,15 @@ def decode_error(error: proto.Error, endpoint: str) -> XalogError:
     retry_time = time.monotonic() + error.retry_after_us / 1e6 if error.retry_after_us else None
     state = BranchState(error.state)
     blocking_client = error.holder.client_name or None
-    return error_class(
+    exception = error_class(
         code, message, error.retryable, state, blocking_xid, retry_time, error.is_congested, blocking_client
     )
+    if isinstance(exception, ConditionFailedError):
+        condition = error.failed_condition
+        exception.operation_index = error.operation_index
+        exception.key = condition.key if error.HasField("failed_condition") else None
+        exception.field_index = condition.field_index if condition.HasField("field_index") else None
+    return exception
 
 
 def raise_if_handler_error(error: Exception) -> None:

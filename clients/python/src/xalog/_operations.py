@@ -3,8 +3,29 @@
 from __future__ import annotations
 
 import operator
+from collections.abc import Iterable
+from dataclasses import KW_ONLY, dataclass
 
 from xalog.v1 import xalog_pb2 as proto
+
+
+@dataclass(frozen=True)
+class FieldAdd:
+    """Like `increment`, on the big-endian signed integer in the 8 bytes at offset."""
+
+    offset: int
+    delta: int
+    _: KW_ONLY
+    minimum: int | None = None
+    maximum: int | None = None
+
+
+@dataclass(frozen=True)
+class FieldCheck:
+    """Requires that the bytes at offset equal expected_value. They keep it until the transaction ends."""
+
+    offset: int
+    expected_value: bytes
 
 
 def check_bytes(name: str, value: object) -> bytes:
@@ -17,6 +38,16 @@ def check_bytes(name: str, value: object) -> bytes:
 def build_get(key: bytes, *, for_update: bool = False, read_committed: bool = False) -> proto.Operation:
     get = proto.Get(key=check_bytes("key", key), for_update=for_update, read_committed=read_committed)
     return proto.Operation(get=get)
+
+
+def build_ranged_get(key: bytes, ranges: Iterable[tuple[int, int]], read_committed: bool) -> proto.Operation:
+    operation = build_get(key, read_committed=read_committed)
+    for offset, length in ranges:
+        operation.get.ranges.add(offset=operator.index(offset), length=operator.index(length))
+    # The node would return the whole value.
+    if not operation.get.ranges:
+        raise ValueError("ranges is empty; expected at least 1 (offset, length)")
+    return operation
 
 
 def build_put(key: bytes, value: bytes) -> proto.Operation:
@@ -37,6 +68,23 @@ def build_increment(key: bytes, delta: int, minimum: int | None, maximum: int | 
         key=check_bytes("key", key), delta=operator.index(delta), minimum=minimum, maximum=maximum
     )
     return proto.Operation(increment=increment)
+
+
+def _build_field(field: FieldAdd | FieldCheck) -> proto.FieldOperation:
+    if isinstance(field, FieldAdd):
+        offset, delta = operator.index(field.offset), operator.index(field.delta)
+        add = proto.FieldAdd(offset=offset, delta=delta, minimum=field.minimum, maximum=field.maximum)
+        return proto.FieldOperation(add=add)
+    if isinstance(field, FieldCheck):
+        expected_value = check_bytes("expected_value", field.expected_value)
+        check = proto.FieldCheck(offset=operator.index(field.offset), expected_value=expected_value)
+        return proto.FieldOperation(check=check)
+    raise TypeError(f"a field is {type(field).__name__}; expected FieldAdd or FieldCheck")
+
+
+def build_update(key: bytes, fields: Iterable[FieldAdd | FieldCheck]) -> proto.Operation:
+    update = proto.Update(key=check_bytes("key", key), fields=[_build_field(field) for field in fields])
+    return proto.Operation(update=update)
 
 
 def build_check(key: bytes, expected_value: bytes | None) -> proto.Operation:
@@ -66,6 +114,9 @@ class OperationBatch:
     def get(self, key: bytes, *, read_committed: bool = False) -> None:
         self._operations.append(build_get(key, read_committed=read_committed))
 
+    def get_ranges(self, key: bytes, *ranges: tuple[int, int], read_committed: bool = False) -> None:
+        self._operations.append(build_ranged_get(key, ranges, read_committed))
+
     def get_for_update(self, key: bytes) -> None:
         self._operations.append(build_get(key, for_update=True))
 
@@ -82,6 +133,9 @@ class OperationBatch:
         self, key: bytes, delta: int, *, minimum: int | None = None, maximum: int | None = None
     ) -> None:
         self._operations.append(build_increment(key, delta, minimum, maximum))
+
+    def update(self, key: bytes, *fields: FieldAdd | FieldCheck) -> None:
+        self._operations.append(build_update(key, fields))
 
     def check(self, key: bytes, expected_value: bytes | None) -> None:
         self._operations.append(build_check(key, expected_value))

@@ -6,7 +6,7 @@ import abc
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 
-from xalog._operations import build_get, decode_value
+from xalog._operations import build_get, build_ranged_get, decode_value
 from xalog.v1 import xalog_pb2 as proto
 
 OperationBuilder = Callable[[], Sequence[proto.Operation]]
@@ -26,6 +26,13 @@ class Reader(abc.ABC):
         With read_committed it takes no lock and delays no writer, so this read alone is not serializable.
         """
         return decode_value(self._run_operation(lambda: build_get(key, read_committed=read_committed)))
+
+    def get_ranges(self, key: bytes, *ranges: tuple[int, int], read_committed: bool = False) -> bytes | None:
+        """Like `get`, for the concatenation of 1 to 64 ranges of the value, each an offset and a length.
+
+        It locks only those bytes. Raises ConditionFailedError if the value ends before a range does.
+        """
+        return decode_value(self._run_operation(lambda: build_ranged_get(key, ranges, read_committed)))
 
     def get_many(self, keys: Iterable[bytes], *, read_committed: bool = False) -> list[bytes | None]:
         """Like `get` for each key, in one round trip. Without read_committed, the values are of one instant.

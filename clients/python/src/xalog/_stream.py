@@ -15,6 +15,7 @@ from xalog._errors import create_unavailable, extract_error
 from xalog.v1 import xalog_pb2 as proto
 
 _MAX_REQUEST_SIZE = 72 << 20
+_FIELDS_PROTOCOL_VERSION = 2
 # A node rolls back the active branches of a connection that has been silent for 2.5 s.
 _HEARTBEAT_INTERVAL = 1.0
 TIMEOUT_ERROR = create_unavailable("no response within the request timeout")
@@ -32,6 +33,8 @@ class Stream:
 
     def __init__(self, channel: grpc.Channel, metadata: tuple[tuple[str, bytes]]) -> None:
         self.response_count = 0
+        self.protocol_version = 0
+        """The node's, after the handshake. The members of a group may differ."""
         self.synced_position = 0
         """Covers every response that a caller has received."""
         self.close_error: proto.Error | None = None
@@ -63,9 +66,7 @@ class Stream:
         """The first call of callback has the response."""
         request.request_id = next(self._request_ids)
         message = request.SerializeToString()
-        # The node ends a stream that carries an oversized message, which would fail the other requests.
-        if len(message) > _MAX_REQUEST_SIZE:
-            reason = f"request size {len(message)} exceeds the limit of {_MAX_REQUEST_SIZE} bytes"
+        if reason := self._find_refusal_reason(request, len(message)):
             error = proto.Error(code=proto.ERROR_CODE_INVALID_ARGUMENT, message=reason)
             callback(proto.MultiplexResponse(error=error))
             return
@@ -74,6 +75,21 @@ class Stream:
         # close sets close_error before it visits the pending requests, so one of the two fails this one.
         if self.close_error is not None:
             callback(proto.MultiplexResponse(error=self.close_error))
+
+    def _find_refusal_reason(self, request: proto.MultiplexRequest, size: int) -> str | None:
+        # The node ends a stream that carries an oversized message, which would fail the other requests.
+        if size > _MAX_REQUEST_SIZE:
+            return f"request size {size} exceeds the limit of {_MAX_REQUEST_SIZE} bytes"
+        # An older node would ignore the ranges of a get, and return the whole value.
+        if self.protocol_version < _FIELDS_PROTOCOL_VERSION and any(
+            operation.HasField("update") or operation.get.ranges
+            for operation in itertools.chain(request.execute.operations, request.read.operations)
+        ):
+            return (
+                f"it has protocol version {self.protocol_version}, and field updates and ranged gets "
+                f"require {_FIELDS_PROTOCOL_VERSION}; upgrade every member"
+            )
+        return None
 
     def run_request(self, request: proto.MultiplexRequest, timeout: float) -> proto.MultiplexResponse:
         return self.start_request(request, timeout)()

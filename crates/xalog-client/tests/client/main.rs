@@ -118,6 +118,38 @@ async fn no_request_reaches_a_node_without_a_protocol_version() {
 }
 
 #[tokio::test]
+async fn no_request_with_fields_reaches_an_older_successor() {
+    use xalog_client::operation::{add_to_field, get_ranges, update};
+    let mut node = ScriptedNode::start();
+    let options = ClientOptions { wait_for_ready: true, ..ClientOptions::default() };
+    let client = Client::new(&node.endpoint, options).unwrap();
+    let send_operation = |operation| {
+        client.execute(ExecuteRequest { operations: vec![operation], ..create_execute("fields") })
+    };
+    let response = send_operation(get_ranges("key", [(0, 1)]));
+    let mut stream = node.accept_stream().await;
+    stream.accept_handshake(1).await;
+    stream.receive_request().await;
+    drop(stream);
+    assert!(response.await.unwrap_err().is_outcome_unknown());
+
+    let queued_response = send_operation(get_ranges("key", [(0, 1)]));
+    let _first_response = client.execute(create_execute("first"));
+    let mut stream = node.accept_stream().await;
+    let point = Some(create_point(2, 10));
+    let store_info = GetStoreInfoResponse { point, protocol_version: 1, ..Default::default() };
+    stream.answer_handshake(Response::GetStoreInfo(store_info)).await;
+    assert_eq!(stream.receive_request().await.1, Request::Execute(create_execute("first")));
+    let later_response = send_operation(update("key", [add_to_field(0, 1, None, None)]));
+    let _second_response = client.execute(create_execute("second"));
+    assert_eq!(stream.receive_request().await.1, Request::Execute(create_execute("second")));
+    for response in [queued_response, later_response] {
+        let error = response.await.unwrap_err();
+        assert!(!error.is_retryable() && error.to_string().contains("ranged gets require 2"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn a_timeout_tells_sent_from_unsent_requests() {
     let mut node = ScriptedNode::start();
     let client = Client::new(&node.endpoint, ClientOptions::default()).unwrap();

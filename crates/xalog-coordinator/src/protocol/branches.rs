@@ -11,7 +11,7 @@ use xalog_client::{Attempt, ClientError, CommitRecord, ResponseSet};
 use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::{
     BranchState, Completion, ErrorCode, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request,
-    Response, operation::Kind,
+    Response,
 };
 
 use crate::{
@@ -78,26 +78,8 @@ struct PendingRequest {
     has_condition: bool,
 }
 
-fn has_empty_result(operation: &Operation) -> bool {
-    matches!(
-        operation.kind,
-        Some(Kind::Put(_) | Kind::Delete(_) | Kind::Increment(_) | Kind::Update(_) | Kind::Check(_))
-    )
-}
-
-fn may_fail_condition(operation: &Operation) -> bool {
-    !matches!(operation.kind, Some(Kind::Get(_) | Kind::Scan(_) | Kind::Put(_) | Kind::Delete(_)))
-}
-
-fn is_write(operation: &Operation) -> bool {
-    match &operation.kind {
-        Some(Kind::Update(update)) => update.has_add(),
-        kind => matches!(kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) | Kind::Increment(_))),
-    }
-}
-
 pub(crate) fn contains_write(branches: &[Branch]) -> bool {
-    branches.iter().flat_map(|branch| &branch.operations).any(is_write)
+    branches.iter().flat_map(|branch| &branch.operations).any(Operation::is_write)
 }
 
 impl PendingRequest {
@@ -393,8 +375,9 @@ impl BranchSet {
                     result_index.map_or(Vec::new(), |index| std::mem::take(&mut branches[index].operations));
                 let key_order =
                     if is_ordered { KeyOrder::sort_operations(&mut operations) } else { KeyOrder::default() };
-                let empty_result_count = operations.iter().all(has_empty_result).then_some(operations.len());
-                let has_condition = operations.iter().any(may_fail_condition);
+                let empty_result_count =
+                    operations.iter().all(Operation::has_empty_result).then_some(operations.len());
+                let has_condition = operations.iter().any(Operation::may_fail_condition);
                 let mut request = ExecuteRequest {
                     xid: Some(this.coordinator.get_id().encode_xid(this.id)),
                     branch_token: std::mem::take(&mut this.handles[handle_index].token),

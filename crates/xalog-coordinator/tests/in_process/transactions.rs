@@ -81,6 +81,46 @@ async fn failed_condition_rolls_back_every_branch_and_is_not_retried() {
     assert_eq!(cluster.list_presence("k").await, [false; 2]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn updates_and_ranged_gets_share_a_row_and_a_failure_names_its_field() {
+    let cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_coordinator().await;
+    let encode_row = |slot_count: i64| [&slot_count.to_be_bytes()[..], b"open"].concat();
+    let build_branches = |operations: &[xalog_proto::Operation]| {
+        (0..2).map(|node_index| Branch { node_index, operations: operations.into() }).collect::<Vec<_>>()
+    };
+    let build_update = |delta| {
+        operation::update(
+            "k",
+            [operation::check_field(8, "open"), operation::add_to_field(0, delta, Some(0), None)],
+        )
+    };
+    coordinator
+        .begin()
+        .execute_and_commit(build_branches(&[operation::put("k", encode_row(10))]))
+        .await
+        .unwrap();
+
+    // The undecided transaction holds no key of the coordinator's queues, for which the others would wait.
+    let booking = [operation::get_ranges("k", [(8, 4)]), build_update(-3)];
+    let (prepared, results) =
+        coordinator.begin().execute_and_prepare(build_branches(&booking)).await.unwrap();
+    assert_eq!(results[1][0].value, Some("open".into()));
+    let Retried { result, retry_count } = coordinator
+        .run_with_retries(|transaction| transaction.execute_and_commit(build_branches(&booking)))
+        .await;
+    assert_eq!((result.unwrap().0, retry_count), (Delivery::Complete, 0));
+    prepared.commit().await.unwrap();
+    assert_eq!(coordinator.read(1, vec![operation::get("k")]).await.unwrap()[0].value, Some(encode_row(4)));
+
+    // The coordinator sends "k" before "z".
+    let mut branches = build_branches(&[operation::put("z", "")]);
+    branches[1].operations.push(build_update(-5));
+    let error = coordinator.begin().execute_and_commit(branches).await.unwrap_err();
+    let expected = xalog_client::FailedCondition { key: b"k", operation_index: 1, field_index: Some(1) };
+    assert_eq!(error.get_failed_condition(), Some((1, expected)));
+}
+
 /// Node 0 answers `LOCK_CONFLICT` at once, and node 1 answers `CONDITION_FAILED` when its responses flow again.
 async fn start_conflict_before_failed_condition() -> (Cluster, Coordinator, Vec<Branch>) {
     let cluster = Cluster::start(2).await;

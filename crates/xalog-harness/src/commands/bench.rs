@@ -60,6 +60,9 @@ pub struct Arguments {
     concurrency: usize,
     #[arg(long, value_enum, default_value_t = Mode::OneShot)]
     mode: Mode,
+    /// A different workload on the same rows: add to a row with a field update, and read only its stable bytes
+    #[arg(long)]
+    field_updates: bool,
     /// Give a booking up after this time, and count a later commit as late
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_positive_duration)]
     deadline: Duration,
@@ -143,6 +146,10 @@ pub fn run(arguments: Arguments, binary: &XalogBinary) -> Result<()> {
         return run_bench(arguments.build_bench_options(setup, None)?, None, None).map(drop);
     }
     let workload = Workload::read_file(&arguments.workload)
+        .and_then(|mut workload| {
+            workload.field_updates |= arguments.field_updates;
+            workload.validate().map(|()| workload)
+        })
         .map_err(|error| ExitStatus::InvalidArgument.with_message(format!("{error:#}")))?;
     let temporary_directory;
     let directory = if let Some(directory) = &arguments.directory {

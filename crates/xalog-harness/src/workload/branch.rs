@@ -44,7 +44,7 @@ pub struct BranchPlan {
 }
 
 impl BranchPlan {
-    /// The whole branch, with each update as an `Add`.
+    /// The whole branch, with each update as an `Add` or an `Update`.
     pub fn build_one_shot_operations(&self, workload: &Workload) -> Vec<Operation> {
         self.steps.iter().map(|step| self.build_operation(workload, *step)).collect()
     }
@@ -61,6 +61,9 @@ impl BranchPlan {
     pub fn build_reads(&self, workload: &Workload) -> Vec<Operation> {
         let codec = RowCodec::new(workload, self.node_index);
         let build_read = |step: &Step| match *step {
+            Step::Update(row) if workload.field_updates => {
+                self.build_operation(workload, Step::CommittedRead(row))
+            }
             Step::Update(row) => operation::get_for_update(codec.build_key(RowKind::Preloaded, row)),
             step => self.build_operation(workload, step),
         };
@@ -78,6 +81,11 @@ impl BranchPlan {
                 self.verify_result(workload, *step, &result)?;
                 continue;
             };
+            if workload.field_updates {
+                codec.verify_payload(row, result.value.as_deref())?;
+                writes.push(codec.build_field_update(row, result.value.as_deref()));
+                continue;
+            }
             let counter = codec.verify_value(RowKind::Preloaded, row, result.value.as_deref())?;
             let mut value = result.value.expect("verify_value refuses an absent row");
             value[..8].copy_from_slice(&(counter + 1).to_be_bytes());
@@ -90,6 +98,11 @@ impl BranchPlan {
     fn build_operation(&self, workload: &Workload, step: Step) -> Operation {
         let codec = RowCodec::new(workload, self.node_index);
         match step {
+            Step::Read(row) if workload.field_updates => codec.build_payload_read(row),
+            Step::CommittedRead(row) if workload.field_updates => {
+                operation::with_read_committed(codec.build_payload_read(row))
+            }
+            Step::Update(row) if workload.field_updates => codec.build_field_update(row, None),
             Step::Read(row) => operation::get(codec.build_key(RowKind::Preloaded, row)),
             Step::CommittedRead(row) => operation::get_committed(codec.build_key(RowKind::Preloaded, row)),
             Step::Increment(id) => codec.build_increment(id),
@@ -109,6 +122,10 @@ impl BranchPlan {
     fn verify_result(&self, workload: &Workload, step: Step, result: &OperationResult) -> Result<()> {
         let codec = RowCodec::new(workload, self.node_index);
         match step {
+            Step::Read(row) | Step::CommittedRead(row) if workload.field_updates => {
+                codec.verify_payload(row, result.value.as_deref())
+            }
+            Step::Update(_) if workload.field_updates => Ok(()),
             Step::Read(row) | Step::CommittedRead(row) => {
                 codec.verify_value(RowKind::Preloaded, row, result.value.as_deref()).map(drop)
             }

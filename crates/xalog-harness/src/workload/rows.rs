@@ -102,6 +102,29 @@ impl RowCodec {
         )
     }
 
+    /// Reads and locks a preloaded row without its counter.
+    pub fn build_payload_read(&self, row: u64) -> Operation {
+        let (length, _) = self.choose_length_and_seed(RowKind::Preloaded, row);
+        let range = (COUNTER_BYTES as u32, (length - COUNTER_BYTES) as u32);
+        operation::get_ranges(self.build_key(RowKind::Preloaded, row), [range])
+    }
+
+    /// Adds 1 to a preloaded row's counter. With `read_payload`, also checks that its first 8 bytes are still current.
+    pub fn build_field_update(&self, row: u64, read_payload: Option<&[u8]>) -> Operation {
+        let check = read_payload.map(|payload| operation::check_field(COUNTER_BYTES as u32, &payload[..8]));
+        let add = operation::add_to_field(0, 1, Some(0), Some(MAX_COUNTER_VALUE));
+        operation::update(
+            self.build_key(RowKind::Preloaded, row),
+            Vec::from_iter(check.into_iter().chain([add])),
+        )
+    }
+
+    /// Checks the result of [`Self::build_payload_read`].
+    pub fn verify_payload(&self, row: u64, payload: Option<&[u8]>) -> Result<()> {
+        let value = payload.map(|payload| [&[0; COUNTER_BYTES], payload].concat());
+        self.verify_value(RowKind::Preloaded, row, value.as_deref()).map(drop)
+    }
+
     /// Checks the length and every payload byte, and returns the counter.
     pub fn verify_value(&self, kind: RowKind, id: u64, value: Option<&[u8]>) -> Result<u64> {
         let describe_row = || format!("row {}", self.build_key(kind, id).escape_ascii());

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 const MAX_VALUE_BYTES: usize = 8 << 20;
 const MAX_OPERATION_COUNT: usize = 100_000;
+const MAX_UPDATED_VALUE_BYTES: usize = 4096;
 const MAX_PERIOD_SECONDS: f64 = 86_400.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +36,10 @@ pub struct Workload {
     /// In doubt for the whole run, each with three rows outside the workload and an increment of the
     /// most popular counter.
     pub stalled_branches_per_node: u64,
+    /// A different workload on the same rows, which the option --field-updates selects too. An update is a bounded add
+    /// to the row's counter, and a read covers only the payload, which never changes.
+    #[serde(default)]
+    pub field_updates: bool,
     pub branch: BranchMix,
     pub load: LoadShape,
     #[serde(default)]
@@ -104,6 +109,9 @@ impl Workload {
         check_range("value_bytes.min", value_bytes.min, 32..=MAX_VALUE_BYTES)?;
         check_range("value_bytes.max", value_bytes.max, 32..=MAX_VALUE_BYTES)?;
         check_order(("value_bytes.min", value_bytes.min), ("value_bytes.max", value_bytes.max))?;
+        if self.field_updates {
+            check_range("value_bytes.max with field updates", value_bytes.max, 32..=MAX_UPDATED_VALUE_BYTES)?;
+        }
         check_range("nodes_per_booking.min", nodes_per_booking.min, 1..=1000)?;
         let max_nodes = ("nodes_per_booking.max", nodes_per_booking.max);
         check_order(("nodes_per_booking.min", nodes_per_booking.min), max_nodes)?;

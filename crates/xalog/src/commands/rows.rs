@@ -1,20 +1,27 @@
-//! `get`, `put`, `increment`, `delete` and `scan`.
+//! `get`, `put`, `increment`, `update`, `delete` and `scan`.
 
 use std::{
     ffi::OsString,
+    fmt::Display,
     fs,
     io::{self, Write},
-    os::unix::ffi::OsStrExt,
+    num::NonZeroU32,
+    os::unix::ffi::{OsStrExt, OsStringExt},
     path::PathBuf,
+    str::FromStr,
     time::Duration,
 };
 
 use anyhow::Context;
-use clap::Args;
+use clap::{
+    Args,
+    builder::{OsStringValueParser, TypedValueParser},
+};
 use serde_json::json;
 use xalog_client::{Attempt, Branch, Client, ClientError, operation, split_endpoint};
 use xalog_proto::{
-    BranchState, ErrorCode, Get, Operation, OperationResult, Scan, Xid, compute_prefix_end, operation::Kind,
+    BranchState, ByteRange, ErrorCode, FieldOperation, Get, Operation, OperationResult, Scan, Xid,
+    compute_prefix_end, operation::Kind,
 };
 
 use crate::{
@@ -23,7 +30,7 @@ use crate::{
     output::{escape_bytes, insert_json_bytes, print_line},
 };
 
-/// "xcli" in ASCII: the format ID of the one-phase commits of `put`, `increment` and `delete`.
+/// "xcli" in ASCII: the format ID of the one-phase commits of `put`, `increment`, `update` and `delete`.
 const FORMAT_ID: i32 = 0x7863_6c69;
 const UNDECIDED_WRITE_WARNING: &str =
     "warning: a branch has an undecided write here, so the result may not be current";
@@ -139,6 +146,9 @@ impl<'a> RowValue<'a> {
 #[derive(Args)]
 pub struct GetArguments {
     key: OsString,
+    /// Read and lock only these bytes of the value. Several ranges are concatenated
+    #[arg(long = "range", value_name = "OFFSET:LENGTH", value_parser = parse_range)]
+    ranges: Vec<ByteRange>,
     /// Write the value's bytes as they are, without escapes or a newline
     #[arg(long, conflicts_with = "json")]
     raw: bool,
@@ -158,10 +168,26 @@ pub struct GetArguments {
     row: RowArguments,
 }
 
+fn parse_number<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, String> {
+    text.trim().parse().map_err(|error| format!("{name} {text:?} is invalid: {error}"))
+}
+
+fn parse_range(text: &str) -> Result<ByteRange, String> {
+    let (offset, length) = text.split_once(':').ok_or("expected OFFSET:LENGTH, such as 8:4")?;
+    let length: NonZeroU32 = parse_number("LENGTH", length)?;
+    Ok(ByteRange { offset: parse_number("OFFSET", offset)?, length: length.get() })
+}
+
 pub async fn run_get(arguments: GetArguments) -> anyhow::Result<()> {
-    let GetArguments { key, raw, counter, read_committed, last_committed, json, row } = arguments;
+    let GetArguments { key, ranges, raw, counter, read_committed, last_committed, json, row } = arguments;
     let key = row.parse_bytes(&key)?;
-    let kind = Some(Kind::Get(Get { key: key.clone(), read_committed, last_committed, ..Get::default() }));
+    let range_length: u64 = ranges.iter().map(|range| u64::from(range.length)).sum();
+    if counter && !ranges.is_empty() && range_length != 8 {
+        let message = format!("--range selects {range_length} bytes, but --counter needs 8");
+        return Err(ExitStatus::InvalidArgument.with_message(message));
+    }
+    let kind =
+        Some(Kind::Get(Get { key: key.clone(), ranges, read_committed, last_committed, ..Get::default() }));
     let result = row.connection.create_client()?.run_read(Operation { kind }, Some(row.lock_timeout)).await?;
     if result.has_undecided_write {
         eprintln!("{UNDECIDED_WRITE_WARNING}");
@@ -236,6 +262,54 @@ pub struct IncrementArguments {
 pub async fn run_increment(arguments: IncrementArguments) -> anyhow::Result<()> {
     let IncrementArguments { key, delta, minimum, maximum, row } = arguments;
     row.run_write(operation::increment(row.parse_bytes(&key)?, delta, minimum, maximum)).await
+}
+
+/// Check and add to fields of an existing value, and commit in one phase
+///
+/// A field is a byte range. The checks run first, and then the adds. It waits only for branches that use the same
+/// bytes, and for their adds only if a bound depends on them.
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("fields").args(["checks", "adds"]).multiple(true).required(true))]
+pub struct UpdateArguments {
+    key: OsString,
+    /// Fail unless the value has BYTES at OFFSET
+    #[arg(long = "check", value_name = "OFFSET:BYTES")]
+    #[arg(value_parser = OsStringValueParser::new().try_map(parse_field_check))]
+    checks: Vec<(u32, OsString)>,
+    /// Add DELTA to the 8-byte big-endian integer at OFFSET, within bounds. 0:-2:0 takes 2 and keeps 0 or more;
+    /// 0:2::100 keeps 100 or less
+    #[arg(long = "add", value_name = "OFFSET:DELTA[:MINIMUM[:MAXIMUM]]", value_parser = parse_field_add)]
+    adds: Vec<FieldOperation>,
+    #[command(flatten)]
+    row: RowArguments,
+}
+
+fn parse_field_check(argument: OsString) -> Result<(u32, OsString), String> {
+    match argument.as_bytes().splitn(2, |byte| *byte == b':').collect::<Vec<_>>()[..] {
+        [offset, bytes] if !bytes.is_empty() => {
+            Ok((parse_number("OFFSET", &String::from_utf8_lossy(offset))?, OsString::from_vec(bytes.into())))
+        }
+        _ => Err("expected OFFSET:BYTES with at least 1 byte, such as 8:open".into()),
+    }
+}
+
+fn parse_field_add(text: &str) -> Result<FieldOperation, String> {
+    let parts: Vec<&str> = text.split(':').collect();
+    if !(2..=4).contains(&parts.len()) {
+        return Err("expected OFFSET:DELTA[:MINIMUM[:MAXIMUM]], such as 0:-2:0".into());
+    }
+    let parse_bound = |name, index: usize| {
+        parts.get(index).filter(|part| !part.is_empty()).map(|part| parse_number(name, part)).transpose()
+    };
+    let (offset, delta) = (parse_number("OFFSET", parts[0])?, parse_number("DELTA", parts[1])?);
+    Ok(operation::add_to_field(offset, delta, parse_bound("MINIMUM", 2)?, parse_bound("MAXIMUM", 3)?))
+}
+
+pub async fn run_update(UpdateArguments { key, checks, adds, row }: UpdateArguments) -> anyhow::Result<()> {
+    let checks =
+        checks.iter().map(|(offset, bytes)| Ok(operation::check_field(*offset, row.parse_bytes(bytes)?)));
+    let fields = checks.chain(adds.into_iter().map(Ok)).collect::<anyhow::Result<Vec<_>>>()?;
+    row.run_write(operation::update(row.parse_bytes(&key)?, fields)).await
 }
 
 /// Delete a key and commit in one phase

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use serde_json::json;
 use xalog_client::{
     Branch,
-    operation::{increment, put},
+    operation::{add_to_field, increment, put, update},
 };
 use xalog_proto::{ErrorCode, Xid};
 
@@ -60,6 +60,34 @@ async fn counters_are_written_incremented_and_printed_as_numbers() {
     for line in ["increment text 1", "get text --counter", "scan --counter"] {
         run_command(line).assert_failure(2, "2 bytes, but a counter has 8");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fields_are_updated_and_read_beside_an_undecided_update() {
+    let (node, client) = start_node().await;
+    let run_command = |line: &str| node.run_command(&line.split(' ').collect::<Vec<_>>());
+    // 10 free slots, and then "a:b".
+    run_command("put --hex 73 000000000000000a613a62").assert_success();
+    prepare_branch(&client, "holder", vec![update("s", [add_to_field(0, -6, Some(0), None)])]).await;
+    run_command("update s --add 0:-3:0 --check 8:a:b").assert_success();
+    run_command("update --hex 73 --check 8:61").assert_success();
+    assert_eq!(run_command("get s --range 10:1 --range 8:2").assert_success(), "ba:\n");
+    run_command("get s --range 0:8 --lock-timeout 0s").assert_failure(5, "1:holder:");
+    client.commit(create_commit("holder")).await.unwrap();
+    assert_eq!(run_command("get s --range 0:8 --counter").assert_success(), "1\n");
+
+    for line in
+        ["update s --add 0:-2:0", "update s --add 0:1::1", "update s --check 8:b", "get s --range 9:3"]
+    {
+        run_command(line).assert_failure(4, "CONDITION_FAILED");
+    }
+    run_command("update absent --add 0:1").assert_failure(4, "CONDITION_FAILED");
+    run_command("update s").assert_failure(2, "--check");
+    run_command("update s --add 0").assert_failure(2, "expected OFFSET:DELTA");
+    run_command("update s --add 0:1:x").assert_failure(2, "MINIMUM \"x\" is invalid");
+    run_command("update s --check 8:").assert_failure(2, "at least 1 byte");
+    run_command("get s --range 0:0").assert_failure(2, "LENGTH \"0\" is invalid");
+    run_command("get s --range 0:4 --counter").assert_failure(2, "--range selects 4 bytes");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -68,6 +68,10 @@ final class Settings {
     @Option(names = "--reads", description = "one of ${COMPLETION-CANDIDATES}. Except with NONE, a booking reads"
             + " and locks its rows on every store, and then writes them. Only xalog can read its stores in parallel")
     Reads reads = Reads.NONE;
+    @Option(names = "--field-updates", description = "a different workload on the same rows: xalog adds to balances"
+            + " and slots with field updates. With --reads, it first reads a stable field of each account without a"
+            + " lock, and its update checks that field")
+    boolean usesFieldUpdates;
     @Option(names = "--rate", split = ",", description = "bookings that all JVMs together start in a second, with"
             + " latency from the intended start; 0 is a closed loop. Each of several rates is one run, with new JVMs"
             + " on the same stores")
@@ -164,6 +168,9 @@ final class Settings {
         }
         if (!(settings.hotSailingShare >= 0 && settings.hotSailingShare <= 1)) {
             throw new ParameterException(commandLine, "--hot-sailing must be 0 to 1");
+        }
+        if (settings.usesFieldUpdates && !settings.isXalog()) {
+            throw new ParameterException(commandLine, "--field-updates needs xalog; other stores lock whole rows");
         }
         if (settings.backend == Backend.JE && settings.jvmCount != 1) {
             throw new ParameterException(commandLine, "--jvms must be 1 with --backend je");

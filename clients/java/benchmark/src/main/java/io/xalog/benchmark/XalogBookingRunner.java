@@ -1,5 +1,6 @@
 package io.xalog.benchmark;
 
+import io.xalog.client.Fields;
 import io.xalog.client.FleetSession;
 import io.xalog.client.OperationBatch;
 import io.xalog.client.Operations;
@@ -18,13 +19,18 @@ import java.util.List;
 
 /** Creates its sessions in each transaction, as the Spring Boot starter does, so a JVM's threads share one instance. */
 final class XalogBookingRunner implements BookingRunner, AutoCloseable {
+    /** The 8 random bytes after an account's balance, which no booking changes. They stand for a tariff. */
+    private static final int TARIFF_OFFSET = Long.BYTES;
+
     private final Settings.Reads reads;
+    private final boolean usesFieldUpdates;
     private final List<XalogClient> clients;
     /** Null with one resource for each store. */
     private final XalogFleet fleet;
 
     XalogBookingRunner(Settings settings, List<Store> stores) {
         reads = settings.reads;
+        usesFieldUpdates = settings.usesFieldUpdates;
         clients = stores.stream().map(store -> ((XalogStore) store).getClient()).toList();
         NarayanaRecoveryHelper.registerClients(clients.toArray(new XalogClient[0]));
         fleet = settings.backend == Settings.Backend.XALOG_SINGLE_RESOURCE ? new XalogFleet(clients) : null;
@@ -80,9 +86,14 @@ final class XalogBookingRunner implements BookingRunner, AutoCloseable {
         };
     }
 
-    private static Operation[] createReads(BranchWork work) {
-        return new Operation[] {Operations.getForUpdate(BranchWork.createAccountKey(work.firstAccount())),
-            Operations.getForUpdate(BranchWork.createAccountKey(work.secondAccount()))};
+    private Operation[] createReads(BranchWork work) {
+        return new Operation[] {createRead(work.firstAccount()), createRead(work.secondAccount())};
+    }
+
+    private Operation createRead(int account) {
+        byte[] key = BranchWork.createAccountKey(account);
+        return usesFieldUpdates ? Operations.getCommittedRanges(key, Fields.range(TARIFF_OFFSET, Long.BYTES))
+                : Operations.getForUpdate(key);
     }
 
     private Operation[] createWrites(BranchWork work, Iterator<OperationResult> accounts) {
@@ -91,7 +102,8 @@ final class XalogBookingRunner implements BookingRunner, AutoCloseable {
                 createUpdate(work.secondAccount(), work.amount(), accounts),
                 Operations.put(work.createBookingKey(), work.createBookingValue())));
         if (work.takesSlot()) {
-            operations.add(Operations.increment(BranchWork.SAILING_KEY, -1, 0));
+            operations.add(usesFieldUpdates ? Operations.update(BranchWork.SAILING_KEY, Fields.add(0, -1, 0))
+                    : Operations.increment(BranchWork.SAILING_KEY, -1, 0));
         }
         return operations.toArray(new Operation[0]);
     }
@@ -99,9 +111,13 @@ final class XalogBookingRunner implements BookingRunner, AutoCloseable {
     private Operation createUpdate(int account, long delta, Iterator<OperationResult> accounts) {
         byte[] key = BranchWork.createAccountKey(account);
         if (reads == Settings.Reads.NONE) {
-            return Operations.add(key, delta);
+            return usesFieldUpdates ? Operations.update(key, Fields.add(0, delta)) : Operations.add(key, delta);
         }
-        ByteBuffer value = ByteBuffer.wrap(accounts.next().getValue().toByteArray());
+        byte[] readBytes = accounts.next().getValue().toByteArray();
+        if (usesFieldUpdates) {
+            return Operations.update(key, Fields.check(TARIFF_OFFSET, readBytes), Fields.add(0, delta));
+        }
+        ByteBuffer value = ByteBuffer.wrap(readBytes);
         return Operations.put(key, value.putLong(0, value.getLong(0) + delta).array());
     }
 

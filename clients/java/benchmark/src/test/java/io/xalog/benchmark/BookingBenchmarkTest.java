@@ -33,7 +33,8 @@ class BookingBenchmarkTest {
     @ParameterizedTest
     @ValueSource(strings = {"xalog_deferred --jvms=2", "xalog --reads=serial --tls", "je",
         "xalog_single_resource --jvms=2 --groups --tls --reads=parallel --rate=100", "postgresql --manager-log=xalog",
-        "postgresql --groups --tls --reads=serial"})
+        "postgresql --groups --tls --reads=serial", "xalog --field-updates --reads=parallel",
+        "xalog_single_resource --field-updates"})
     void contendedBookingsPassTheAudit(String options, @TempDir Path directory) throws Exception {
         JsonObject results = runBenchmark("--backend=" + options, directory);
         assertTrue(results.get("audited_count").getAsLong() > 0, results.toString());

@@ -12,7 +12,7 @@ import java.util.OptionalInt;
 import java.util.stream.StreamSupport;
 
 /**
- * A bound of increment or add, or a check, does not hold: the sailing is sold out, for example. The answer depends
+ * A bound or a check does not hold, or a value lacks a field: the sailing is sold out, for example. The answer depends
  * on no undecided write, so it is not retryable.
  */
 public final class ConditionFailedException extends XalogException {

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import io.xalog.v1.ByteRange;
 import io.xalog.v1.KeyValue;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
@@ -26,6 +27,21 @@ public abstract sealed class KeyValueReader permits KeyValueSession, UnlockedRea
     /** Like {@link #get}, but holds no lock, so it delays no writer. This read alone is not serializable. */
     public final byte[] getCommitted(byte[] key) {
         return getValue(executeOne(() -> Operations.getCommitted(key)));
+    }
+
+    /**
+     * Returns the concatenation of 1 to 64 {@link Fields#range ranges} of the value, or null if the key is absent. It
+     * locks only those bytes, so it does not conflict with updates of other fields.
+     *
+     * @throws ConditionFailedException if the value ends before a range does
+     */
+    public final byte[] getRanges(byte[] key, ByteRange... ranges) {
+        return getValue(executeOne(() -> Operations.getRanges(key, ranges)));
+    }
+
+    /** Like {@link #getRanges}, but holds no lock. A later {@link Fields#check} can validate the result. */
+    public final byte[] getCommittedRanges(byte[] key, ByteRange... ranges) {
+        return getValue(executeOne(() -> Operations.getCommittedRanges(key, ranges)));
     }
 
     /** Returns every row in [startKey, endKey), by default in ascending order. An empty endKey means no upper bound. */

@@ -1,6 +1,7 @@
 package io.xalog.client;
 
 import io.xalog.client.internal.branch.Branch;
+import io.xalog.v1.FieldOperation;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
 import java.util.List;
@@ -57,6 +58,16 @@ public abstract sealed class KeyValueSession extends KeyValueReader permits Loca
     /** Like {@link #increment(byte[], long, long)}, and also keeps the counter at maximum or below. */
     public final void increment(byte[] key, long delta, long minimum, long maximum) {
         getBranch().submit(() -> List.of(Operations.increment(key, delta, minimum, maximum)));
+    }
+
+    /**
+     * Runs 1 to 64 operations of {@link Fields} on an existing value of at most 4,096 bytes. It locks only their
+     * bytes, so transactions share the key. It is buffered as by {@link #submitWithVote}, so a failed bound or check,
+     * an absent key or a value that is too short usually fails the commit. To fail at once, pass
+     * {@link Operations#update} to {@link #execute}.
+     */
+    public final void update(byte[] key, FieldOperation... fields) {
+        getBranch().submit(() -> List.of(Operations.update(key, fields)), true);
     }
 
     /** Throws ConditionFailedException unless the key holds expectedValue, or is absent when that is null. */

@@ -2,13 +2,16 @@ package io.xalog.client;
 
 import com.google.protobuf.ByteString;
 import io.xalog.v1.Add;
+import io.xalog.v1.ByteRange;
 import io.xalog.v1.Check;
 import io.xalog.v1.Delete;
+import io.xalog.v1.FieldOperation;
 import io.xalog.v1.Get;
 import io.xalog.v1.Increment;
 import io.xalog.v1.Operation;
 import io.xalog.v1.Put;
 import io.xalog.v1.Scan;
+import io.xalog.v1.Update;
 import java.util.List;
 
 /**
@@ -31,6 +34,14 @@ public final class Operations {
     public static Operation getCommitted(byte[] key) {
         Get.Builder get = Get.newBuilder().setKey(ByteString.copyFrom(key)).setReadCommitted(true);
         return Operation.newBuilder().setGet(get).build();
+    }
+
+    public static Operation getRanges(byte[] key, ByteRange... ranges) {
+        return Operation.newBuilder().setGet(buildRangedGet(key, ranges)).build();
+    }
+
+    public static Operation getCommittedRanges(byte[] key, ByteRange... ranges) {
+        return Operation.newBuilder().setGet(buildRangedGet(key, ranges).setReadCommitted(true)).build();
     }
 
     public static Operation put(byte[] key, byte[] value) {
@@ -63,6 +74,11 @@ public final class Operations {
         return Operation.newBuilder().setIncrement(increment).build();
     }
 
+    public static Operation update(byte[] key, FieldOperation... fields) {
+        Update.Builder update = Update.newBuilder().setKey(ByteString.copyFrom(key)).addAllFields(List.of(fields));
+        return Operation.newBuilder().setUpdate(update).build();
+    }
+
     public static Operation check(byte[] key, byte[] expectedValue) {
         Check.Builder check = Check.newBuilder().setKey(ByteString.copyFrom(key));
         if (expectedValue != null) {
@@ -82,6 +98,14 @@ public final class Operations {
                 .setReverse(List.of(options).contains(ScanOption.REVERSE))
                 .setReadCommitted(List.of(options).contains(ScanOption.READ_COMMITTED));
         return Operation.newBuilder().setScan(scan.setEndKey(ByteString.copyFrom(endKey))).build();
+    }
+
+    private static Get.Builder buildRangedGet(byte[] key, ByteRange... ranges) {
+        // The node would return the whole value.
+        if (ranges.length == 0) {
+            throw new IllegalArgumentException("ranges is empty; expected at least 1 range");
+        }
+        return Get.newBuilder().setKey(ByteString.copyFrom(key)).addAllRanges(List.of(ranges));
     }
 
     private static Increment.Builder buildIncrement(byte[] key, long delta) {

@@ -11,6 +11,7 @@ import io.xalog.client.internal.transport.StreamOpener;
 import io.xalog.v1.ExecuteRequest;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
+import io.xalog.v1.Operation;
 import io.xalog.v1.ResourceManagerGrpc;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -66,6 +67,15 @@ class WaitFieldsTest {
             assertTrue(message.contains("upgrade nodes before clients"), message);
             node.protocolVersion = StreamOpener.PROTOCOL_VERSION;
             deleteKey.run();
+            // Version 1 would ignore the ranges, and return the whole value.
+            for (Operation operation : List.of(Operations.getRanges(new byte[1], Fields.range(0, 1)),
+                    Operations.update(new byte[1], Fields.add(0, 1)))) {
+                message = assertThrows(XalogException.class, () -> client.beginTransaction().execute(operation))
+                        .getMessage();
+                assertTrue(message.contains("ranged gets require 2"), message);
+                message = assertThrows(XalogException.class, () -> client.execute(operation)).getMessage();
+                assertTrue(message.contains("ranged gets require 2"), message);
+            }
             Retries.runTransaction(Duration.ofMinutes(1), deleteKey::run);
         } finally {
             server.shutdownNow();

@@ -1,6 +1,7 @@
 package io.xalog.client.internal.branch;
 
 import com.google.protobuf.ByteString;
+import io.xalog.v1.FieldOperation;
 import io.xalog.v1.Operation;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -59,19 +60,20 @@ final class WriteBuffer {
             return deferral == Deferral.ALL;
         }
         for (Operation operation : newOperations) {
-            if (!isUnconditionalWrite(operation)) {
+            if (!isDeferredByDefault(operation)) {
                 return false;
             }
         }
         return true;
     }
 
-    private static boolean isUnconditionalWrite(Operation operation) {
+    /** Programs may rely on the immediate failure of the other conditions. That of an update is never promised. */
+    private static boolean isDeferredByDefault(Operation operation) {
         return switch (operation.getKindCase()) {
-            case PUT, DELETE -> true;
+            case PUT, DELETE, UPDATE -> true;
             case ADD -> !operation.getAdd().hasMinimum();
             case INCREMENT -> !operation.getIncrement().hasMinimum() && !operation.getIncrement().hasMaximum();
-            default -> false;
+            case GET, SCAN, CHECK, KIND_NOT_SET -> false;
         };
     }
 
@@ -98,9 +100,16 @@ final class WriteBuffer {
 
     private void recordWrites(List<Operation> newOperations) {
         for (int index = 0; index < newOperations.size() && !hasWrites; index++) {
-            Operation operation = newOperations.get(index);
-            hasWrites = operation.hasPut() || operation.hasDelete() || operation.hasAdd() || operation.hasIncrement();
+            hasWrites = isWrite(newOperations.get(index));
         }
+    }
+
+    private static boolean isWrite(Operation operation) {
+        return switch (operation.getKindCase()) {
+            case PUT, DELETE, ADD, INCREMENT -> true;
+            case UPDATE -> operation.getUpdate().getFieldsList().stream().anyMatch(FieldOperation::hasAdd);
+            case GET, SCAN, CHECK, KIND_NOT_SET -> false;
+        };
     }
 
     /** Empties the buffer after the node has acknowledged it, together with additionalOperations. */
@@ -124,7 +133,7 @@ final class WriteBuffer {
             case PUT -> operation.getPut().getKey();
             case DELETE -> operation.getDelete().getKey();
             case ADD -> operation.getAdd().getKey();
-            default -> null;
+            case INCREMENT, UPDATE, SCAN, CHECK, KIND_NOT_SET -> null;
         };
     }
 }

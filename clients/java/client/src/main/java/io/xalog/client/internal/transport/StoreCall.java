@@ -8,6 +8,7 @@ import io.xalog.v1.Completion;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
+import io.xalog.v1.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -91,11 +92,16 @@ public final class StoreCall {
         }
         sendNanos = System.nanoTime();
         try {
+            ProtocolVersions.checkOperations(listOperations(), openStream.getProtocolVersion());
             openStream.sendRequest(request).whenComplete(this::receiveResult);
-        } catch (XalogException oversizeFailure) {
+        } catch (XalogException refusal) {
             clearStream();
-            result.completeExceptionally(oversizeFailure);
+            result.completeExceptionally(refusal);
         }
+    }
+
+    private List<Operation> listOperations() {
+        return request.hasRead() ? request.getRead().getOperationsList() : request.getExecute().getOperationsList();
     }
 
     private void receiveResult(MultiplexResponse response, Throwable failure) {
@@ -139,9 +145,7 @@ public final class StoreCall {
             throw connection.convertFailure(exception.getCause(), findStream() != null);
         }
         if (response.hasError()) {
-            throw connection.convertRefusal(response.getError(),
-                    request.hasRead() ? request.getRead().getOperationsList()
-                            : request.getExecute().getOperationsList());
+            throw connection.convertRefusal(response.getError(), listOperations());
         }
         return response;
     }

@@ -7,7 +7,7 @@ use std::{path::Path, sync::Mutex};
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use xalog_engine::offline::{Impact, OfflineStore};
+use xalog_engine::offline::OfflineStore;
 use xalog_platform::{
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::{SimulatedScheduler, build_runtime},
@@ -24,15 +24,14 @@ const RANDOM_PROCESS_COUNT: usize = 12;
 const INDEX_DAMAGE_INTERVAL: usize = 4;
 
 /// Does what `xalog verify` does, which must find no fault in what a crash leaves. Returns whether it had an index.
-fn verify_offline(disk: &SimulatedDisk, may_have_damaged_tables: bool) -> Result<bool> {
+fn verify_offline(disk: &SimulatedDisk) -> Result<bool> {
     let runtime = build_runtime();
     let _context = runtime.enter();
     let (environment, faults) =
         (SimulatedScheduler::new(0).create_environment(&disk.fork(0)), Mutex::new(Vec::new()));
     let store = OfflineStore::open(&environment, Path::new(DATA_DIRECTORY))?;
     let verification = store.verify(1, &|_| {}, &|fault| faults.lock().unwrap().push(fault))?;
-    let mut faults = faults.into_inner()?;
-    faults.retain(|fault| !(may_have_damaged_tables && fault.impact == Impact::Index));
+    let faults = faults.into_inner()?;
     ensure!(faults.is_empty(), "verify has found {faults:?}");
     Ok(verification.live_value_count.is_some())
 }
@@ -70,8 +69,6 @@ impl World {
                 process.check_state(workload, || random.random_bool(0.7)).await
             })
             .context("after a rebuild")?;
-        let has_index = verify_offline(&self.disk, self.model.may_have_damaged_tables)?;
-        self.coverage.add_count("process", "indexes verified offline", has_index.into());
         let log_contents = LogContents::read_from(&self.disk)?;
         log_contents.count_changes(&self.log_contents, &mut self.coverage);
         self.log_contents = log_contents;
@@ -123,6 +120,8 @@ impl World {
             self.run_random_process()
                 .and_then(|()| self.verify_recovery_and_rebuild())
                 .with_context(|| format!("process {index}"))?;
+            let has_index = verify_offline(&self.disk).with_context(|| format!("process {index}"))?;
+            self.coverage.add_count("process", "indexes verified offline", has_index.into());
             if index % INDEX_DAMAGE_INTERVAL == INDEX_DAMAGE_INTERVAL - 1 {
                 let mut damaged = self.fork(self.random.clone().random());
                 damaged

@@ -62,7 +62,9 @@ async fn the_cleaner_waits_for_a_stalled_checkpoint() {
 #[tokio::test(start_paused = true)]
 async fn deletes_on_a_full_volume_wait_for_a_stalled_checkpoint() {
     let node = create_loaded_node().await;
-    node.disk.set_capacity(node.disk.get_used_bytes() + (4 << 20));
+    // The files that the last checkpoint has replaced would add to the free space.
+    sleep(Duration::from_secs(10)).await;
+    node.disk.set_capacity(node.disk.get_used_bytes() + (3 << 20));
     sleep(Duration::from_secs(10)).await;
     assert!(node.engine.get_status().is_storage_full);
     let hold = node.scheduler.hold_point("checkpoint.before_cut");

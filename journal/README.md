@@ -162,6 +162,7 @@ An option marked † was rejected by argument, and not built.
 | [Final check of the promises](final-check.md) | No violation in production shape; a forged vote stays open | |
 | [Checks of the release](release-checks.md) | Upgrades, 182 planted bugs and 117 earlier reproductions | |
 | [Checks of the fixes since 0.3.0](correctness-checks.md) | Upgrades, 194 planted bugs and 305 reproductions, of which three still show their bug | |
+| [The time of CI](ci-time.md) | Parallel Java tests, beside the other jobs | A template of PostgreSQL's cluster†; test data in memory† |
 
 ## Records
 

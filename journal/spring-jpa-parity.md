@@ -52,3 +52,15 @@ The client detects an SQL `COMMIT` or `ROLLBACK` by the connection's transaction
 | 42.7.13 to 42.7.15 | Open | Idle |
 
 So versions before 42.7.13 are refused beside xalog, and the starter fails at its startup. That replaces their refusal beside a standby. The `COMMIT` itself is [a limit](bugs/sql-commit-commits-database-half.md): in the reviewer's run it left 1 order and 0 slots under stock Narayana too.
+
+## Results
+
+| Check | Result |
+|---|---|
+| CI's 400 programs, and 1,500 new ones, under each version of Spring Boot | None differs. Of the 1,500, 984 succeed with equal counts, 303 with unequal ones, and 213 fail. The starter repeated 83 steps |
+| The starter without its join | 134 of 400 differ |
+| The starter without rule 3's check of the thread | 27 of 400 differ |
+| The model testers' 12 scripts for Spring, on real processes | All pass, so none needs the exception for stock JPA. One first ended with a timeout of its setup, at a load average above 300, and passed at 140 |
+| A Spring Boot application with pgjdbc 42.7.11 | Its startup fails, and names the property |
+
+Of the 24 open bugs, 11 went with the checks that caused them, 5 are refusals, 6 are JPA's own behaviour, and 2 are rule 3. Those were classified by reading; their own triggers were not run under `JpaTransactionManager`.

@@ -3,9 +3,11 @@ package io.xalog.client.internal.commit;
 import io.xalog.client.internal.DaemonThreads;
 import io.xalog.client.internal.Store;
 import io.xalog.client.internal.recovery.OneSyncResolver;
+import io.xalog.client.internal.transport.MultiplexStream;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -82,6 +84,8 @@ public final class FleetCoordinator {
     public void close() {
         isClosed = true;
         if (runningCommitCount.get() > 0) {
+            stores.stream().map(store -> store.getStub().findLatestStream()).filter(Objects::nonNull)
+                    .forEach(MultiplexStream::requestDeferredResponses);
             lastCommitEnd.completeOnTimeout(null, requestTimeout.toNanos(), TimeUnit.NANOSECONDS).join();
         }
         scheduler.shutdownNow();

@@ -199,7 +199,8 @@ public final class OneSyncCommit {
             }
             boolean isFinished = branch.isReadOnly() || branch.getReportedState() == BranchState.BRANCH_STATE_COMMITTED;
             if (isCommit ? !isFinished : branch.mayHoldLocks()) {
-                CompletableFuture<MultiplexResponse> response = branch.getStore().getStub().deliverDecision(decision);
+                CompletableFuture<MultiplexResponse> response = branch.getStore().getStub()
+                        .deliverDecision(isCommit && !hasSlowVotes ? deferResponse(decision) : decision);
                 CompletableFuture<Boolean> isAcknowledged = response.thenApply(this::checkResponse);
                 if (isCommit) {
                     mayRelease = mayRelease.thenCombine(isAcknowledged, Boolean::logicalAnd);
@@ -214,6 +215,12 @@ public final class OneSyncCommit {
         }
         isSplit.thenAccept(isMixed -> outcome.complete(isMixed ? Outcome.MIXED : report));
         return mayRelease.thenCombine(isSplit, (isFinished, isMixed) -> isFinished && !isMixed);
+    }
+
+    private static MultiplexRequest deferResponse(MultiplexRequest commit) {
+        MultiplexRequest.Builder builder = commit.toBuilder();
+        builder.getCommitBuilder().setDefersResponse(true);
+        return builder.build();
     }
 
     /** A silent store must not make the outcome unknown, so the wait ends well before {@link #waitForOutcome}. */

@@ -45,17 +45,17 @@ public final class OutcomeReleaser {
         }
 
         /** The ranges include the transactions of other stores, so that the node merges them into one. */
-        void startRound(RangeSet<Long> finished, long end) {
+        void startRound(RangeSet<Long> finished, long end, boolean isAwaited) {
             RangeSet<Long> due = TreeRangeSet.create(finished.subRangeSet(Range.lessThan(Math.min(end, usedEnd))));
             synchronized (acknowledged) {
                 due.removeAll(acknowledged);
             }
             latestRound = CompletableFuture.allOf(due.asRanges().stream()
-                    .map(range -> releaseRange(range.lowerEndpoint(), range.upperEndpoint()))
+                    .map(range -> releaseRange(range.lowerEndpoint(), range.upperEndpoint(), isAwaited))
                     .toArray(CompletableFuture<?>[]::new));
         }
 
-        private CompletableFuture<Void> releaseRange(long start, long end) {
+        private CompletableFuture<Void> releaseRange(long start, long end, boolean isAwaited) {
             if (start >= end) {
                 return CompletableFuture.completedFuture(null);
             }
@@ -64,6 +64,7 @@ public final class OutcomeReleaser {
                     .setStartId(series.encodeGlobalId(start))
                     .setEndId(series.encodeGlobalId(end))
                     .setDefersSync(true)
+                    .setDefersResponse(!isAwaited)
                     .build();
             StoreCall call = stub.startCall(MultiplexRequest.newBuilder().setReleaseOutcomes(request));
             return call.getResponseAsync().thenCompose(response -> {
@@ -78,7 +79,8 @@ public final class OutcomeReleaser {
                     long blocking =
                             blockingId.substring(blockingId.size() - Long.BYTES).asReadOnlyByteBuffer().getLong();
                     if (start <= blocking && blocking < end) {
-                        return CompletableFuture.allOf(releaseRange(start, blocking), releaseRange(blocking + 1, end));
+                        return CompletableFuture.allOf(
+                                releaseRange(start, blocking, isAwaited), releaseRange(blocking + 1, end, isAwaited));
                     }
                 }
                 return CompletableFuture.completedFuture(null);
@@ -117,7 +119,7 @@ public final class OutcomeReleaser {
             for (StoreReleases storeReleases : releases.stores.values()) {
                 if (isLast || storeReleases.latestRound.isDone()) {
                     storeReleases.startRound(releases.finished,
-                            isLast ? releases.provenEnd : Math.min(releases.provenEnd, releases.settledEnd));
+                            isLast ? releases.provenEnd : Math.min(releases.provenEnd, releases.settledEnd), isLast);
                     rounds.add(storeReleases.latestRound);
                 }
             }

@@ -3,8 +3,6 @@ package io.xalog.client.internal.transport;
 import io.grpc.Status;
 import io.xalog.client.XalogException;
 import io.xalog.client.internal.DaemonThreads;
-import io.xalog.v1.GetStoreInfoRequest;
-import io.xalog.v1.MultiplexRequest;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -73,7 +71,7 @@ public final class FailureDetector {
             unansweredCheckCount = 0;
         }
         silentCheckCount++;
-        if (stream.hasPendingRequests() && !opener.isClosed()) {
+        if (stream.hasDueRequests() && !opener.isClosed()) {
             unansweredCheckCount++;
         } else if (!stream.acceptsRequests()) {
             stream.close(Status.CANCELLED.withDescription("the node no longer leads"));
@@ -94,11 +92,9 @@ public final class FailureDetector {
         }
     }
 
-    /** The node answers this without waiting for a lock or a sync. */
     private void sendProbe() {
         if (probe.isDone() && stream.acceptsRequests()) {
-            probe = stream.sendRequest(
-                    MultiplexRequest.newBuilder().setGetStoreInfo(GetStoreInfoRequest.getDefaultInstance()));
+            probe = stream.sendProbe();
         }
     }
 

@@ -7,12 +7,15 @@ import io.grpc.Status;
 import io.xalog.client.internal.Failures;
 import io.xalog.client.internal.LogicalClock;
 import io.xalog.v1.ErrorCode;
+import io.xalog.v1.GetStoreInfoRequest;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.ResourceManagerGrpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -21,6 +24,8 @@ import java.util.function.Consumer;
  */
 public final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private static final int MAX_REQUEST_SIZE = 72 << 20;
+    /** The node's limit for a request with defers_response. */
+    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Http2Channel channel;
     private final GrpcCall<MultiplexRequest, MultiplexResponse> call;
@@ -28,6 +33,9 @@ public final class MultiplexStream extends ClientCall.Listener<MultiplexResponse
     private final AtomicLong nextRequestId = new AtomicLong();
     private final ConcurrentHashMap<Long, CompletableFuture<MultiplexResponse>> pendingRequests =
             new ConcurrentHashMap<>();
+    /** The pending requests with defers_response, and the time since which there have been any. */
+    private final AtomicInteger deferredCount = new AtomicInteger();
+    private volatile long deferralStartNanos;
     private Consumer<List<String>> memberListener = addresses -> { };
     /** Null until the members change. */
     private List<String> updatedAddresses;
@@ -61,6 +69,12 @@ public final class MultiplexStream extends ClientCall.Listener<MultiplexResponse
         }
         CompletableFuture<MultiplexResponse> response = new CompletableFuture<>();
         pendingRequests.put(request.getRequestId(), response);
+        if (request.getCommit().getDefersResponse() || request.getReleaseOutcomes().getDefersResponse()) {
+            if (deferredCount.getAndIncrement() == 0) {
+                deferralStartNanos = System.nanoTime();
+            }
+            response.whenComplete((message, failure) -> deferredCount.decrementAndGet());
+        }
         // close() sets closeStatus before it visits pendingRequests, so one of the two fails this request.
         if (isClosed()) {
             failPendingRequests();
@@ -68,6 +82,24 @@ public final class MultiplexStream extends ClientCall.Listener<MultiplexResponse
             call.sendMessage(request);
         }
         return response;
+    }
+
+    /** The node answers this without waiting for a lock or a sync, and sends its deferred responses too. */
+    CompletableFuture<MultiplexResponse> sendProbe() {
+        return sendRequest(MultiplexRequest.newBuilder().setGetStoreInfo(GetStoreInfoRequest.getDefaultInstance()));
+    }
+
+    /** For a caller that begins to wait for requests with defers_response. */
+    public void requestDeferredResponses() {
+        if (deferredCount.get() > 0) {
+            sendProbe();
+        }
+    }
+
+    /** Excludes the pending requests whose responses the node may still be deferring. */
+    boolean hasDueRequests() {
+        boolean isDeferralOver = System.nanoTime() - deferralStartNanos > MAX_DEFERRAL_NANOS;
+        return pendingRequests.size() > (isDeferralOver ? 0 : deferredCount.get());
     }
 
     boolean isClosed() {

@@ -137,7 +137,7 @@ public final class StoreStub {
     /** Whether the stream is open and awaits no response, and its node would report an abandoned vote by itself. */
     public boolean isIdle() {
         MultiplexStream stream = connection.findOpenStream();
-        return stream != null && !stream.mayHaveOldVotes() && !stream.hasPendingRequests();
+        return stream != null && !stream.mayHaveOldVotes() && !stream.hasDueRequests();
     }
 
     /** For a request that waits for no lock. */

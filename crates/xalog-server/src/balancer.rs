@@ -186,6 +186,11 @@ mod tests {
         let commit_tasks = TaskGroup::new(Handle::current());
         let check_service = async {
             let mut client = add_echo_connection(&balancer).await;
+            // The first blockage has to wake the balancer.
+            while !balancer.state.lock().placement.is_settled() {
+                sleep(BALANCING_INTERVAL).await;
+            }
+            sleep(2 * BALANCING_INTERVAL).await;
             for byte in 0..4 {
                 while commit_tasks.get_runtime().id() == Handle::current().id() {
                     sleep(BALANCING_INTERVAL).await;

@@ -153,10 +153,10 @@ impl Process<'_> {
     /// Fails if a client must not receive `reply` yet.
     pub(crate) fn check_sendable(&self, reply: Reply) -> Result<Reply> {
         let Reply { durable_at, epoch_round, .. } = reply;
-        let committed_sequence = self.engine.get_log().get_durable_sequence();
+        let durable_sequence = self.engine.get_log().get_durable_sequence();
         ensure!(
-            durable_at <= committed_sequence,
-            "a reply that needs record {durable_at} is sent while the committed sequence is {committed_sequence}"
+            durable_at <= durable_sequence,
+            "a reply that needs record {durable_at} is sent while the durable sequence is {durable_sequence}"
         );
         ensure!(
             self.engine.is_epoch_confirmed(epoch_round),

@@ -120,8 +120,7 @@ impl<T> HeldReplies<T> {
         let (engine, commit_target) = (&self.engine, self.queue.get_awaited_sequence());
         // The wait requests its own sync, but a later batch need not wait for the commit of that one.
         if let (Some(due_sequence), Some((sequence, _))) = (self.queue.get_due_sequence(), commit_target)
-            && due_sequence > self.requested_sequence
-            && (due_sequence > sequence || engine.get_log().may_sync_inline())
+            && due_sequence > sequence.max(self.requested_sequence)
         {
             self.requested_sequence = due_sequence;
             engine.get_log().request_sync(due_sequence);
@@ -132,6 +131,9 @@ impl<T> HeldReplies<T> {
                 return async move { engine.get_log().wait_for_deferred_sync(sequence).await }.boxed();
             }
             let may_sync_inline = engine.get_log().may_sync_inline();
+            if may_sync_inline {
+                engine.get_log().request_sync(sequence);
+            }
             let wait = async move { engine.get_log().wait_until_durable(sequence).await };
             // A wait that syncs on this thread is a task, which runs after the transport has written.
             match may_sync_inline {

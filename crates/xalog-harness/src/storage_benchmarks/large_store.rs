@@ -283,7 +283,7 @@ async fn start_store(
         evict_files(&node.data_directory)?;
     }
     nodes.iter_mut().try_for_each(|node| node.start())?;
-    Ok(cluster)
+    find_leader(&mut cluster).map(|_| cluster)
 }
 
 fn find_leader(cluster: &mut LocalCluster) -> Result<usize> {

@@ -19,7 +19,7 @@ use xalog_engine::{
 use xalog_launcher::{
     cluster::{ClusterOptions, LocalCluster, LocalNode},
     process::ProcessUsage,
-    session::{NodeSession, XidSequence, retry_until_admitted},
+    session::{NodeSession, XidSequence, retry_request},
 };
 
 use super::{
@@ -39,6 +39,7 @@ const RESTART_COUNT: usize = 3;
 const AUDITED_ROW_COUNT: usize = 2000;
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
 const SETTLING_TIME: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Counters with these prefixes are reported.
 const METRIC_PREFIXES: [&str; 4] = ["log_", "checkpoint", "clean", "index_"];
 
@@ -129,7 +130,8 @@ impl RowLoad {
         Ok(())
     }
 
-    async fn run_branch(&self) -> Result<()> {
+    /// Returns false if the branch was refused, or lost with its leader.
+    async fn attempt_branch(&self) -> Result<bool> {
         let mut rows = [0; 2].map(|_| rand::random_range(0..self.shape.get_row_count()));
         rows.sort_unstable();
         let are_overwritten = rows.map(|row| self.overwritten_rows.lock().contains(&row));
@@ -141,12 +143,26 @@ impl RowLoad {
         let client = &self.clients[rand::random_range(0..self.clients.len())];
         let mut branch = Branch::new(client, xid).with_lock_timeout(LOCK_TIMEOUT);
         let operations = reads.into_iter().chain(puts).chain([insert]).collect();
-        let results = branch.execute_and_prepare(operations, Vec::new()).await?;
+        let results = match branch.execute_and_prepare(operations, Vec::new()).await {
+            Err(error) if error.is_retryable() || error.is_outcome_unknown() => {
+                return retry_request(client, || branch.rollback()).await.map(|_| false);
+            }
+            result => result?,
+        };
         for ((row, is_overwritten), result) in rows.into_iter().zip(are_overwritten).zip(results) {
             self.check_value(row, is_overwritten, result.value.as_deref())?;
         }
-        branch.commit().await?;
+        retry_request(client, || branch.commit()).await?;
         self.overwritten_rows.lock().extend(rows);
+        Ok(true)
+    }
+
+    async fn run_branch(&self) -> Result<()> {
+        let start_time = Instant::now();
+        while !self.attempt_branch().await? {
+            ensure!(start_time.elapsed() < LOCK_TIMEOUT, "a branch was refused for {LOCK_TIMEOUT:?}");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
         Ok(())
     }
 
@@ -166,8 +182,7 @@ impl RowLoad {
         });
         let run_branch = async |due_time: Instant| {
             let load = self.clone();
-            let task =
-                async move { retry_until_admitted(|| load.run_branch()).await.map(|()| due_time.elapsed()) };
+            let task = async move { load.run_branch().await.map(|()| due_time.elapsed()) };
             tokio::spawn(task).await?
         };
         let mut histogram = LatencyHistogram::default();
@@ -315,6 +330,7 @@ pub async fn measure_large_store(
     let (later, latency) = (Sample::measure(nodes[leader_index]).await?, histogram.summarize_latency());
     let figures = Figures::new("large store")
         .add_value("per_second", compute_rate(histogram.get_count(), options.duration).round())
+        .add_value("has_kept_leader", later.metrics.get("serving") == Some(&1.0))
         .add_value("p50_ms", latency.p50)
         .add_value("p99_ms", latency.p99)
         .add_figures(later.describe_since(&earlier, histogram.get_count() as f64, nodes.len()))

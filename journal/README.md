@@ -55,6 +55,9 @@ An option marked † was rejected by argument, and not built.
 
 | Decision | Result | What lost |
 |---|---|---|
+| [Verifying by a sort](verify-by-sorting.md) | Compare the index with a rebuild's sort: 1.5 times a rebuild's CPU time instead of 14 | A lookup for each value; live offsets and digests†; a pass for each key range† |
+| [Segment headers](segment-headers.md) | Save them in one file, and prove it by two headers | Parallel reads†; incarnations in the manifest†; partial file sets† |
+| [Resumable checks](resumable-checks.md) | The scrub and backups continue after the last checked file | Reading a whole backup at each run; a random sample† |
 | [Fleet backups](fleet-backup.md) | Hold votes, commits and releases while every log tip is read | Holding only decisions, which failed the audit; timestamps†; a resolver after the restore† |
 | [The archive](archive.md) | Confirmed batches, full bases and a round each second | |
 | [Restoring to a second](restore.md) | Each round reads every position twice, and the cut advances to include votes | Bounding the cut by the next round |
@@ -658,6 +661,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Read errors for 70 s give every store a gap, although no object is damaged](bugs/long-read-error-breaks-chains.md)
 - [A lost, old or damaged manager's log rolls back decided branches if its ID file survives](bugs/lost-log-with-id-file.md)
 - [A running node exits when its `reserve` file is lost](bugs/lost-reserve-stops-the-node.md)
+- [An archive in MinIO is never pruned](bugs/s3-archive-is-never-pruned.md)
 - [S3 requests that get no response for 5 s stop all rounds for 168 s](bugs/lost-responses-stop-rounds.md)
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
 - [The API server rejects the new `group.yaml` for every store that was created with that of 0.3.0](bugs/manifest-update-is-rejected.md)

@@ -30,6 +30,7 @@ public final class XalogFleet implements AutoCloseable {
     public XalogFleet(Collection<XalogClient> clients) {
         this.clients = List.copyOf(clients);
         coordinator = new FleetCoordinator(this.clients.stream().map(XalogClient::getStore).toList());
+        coordinator.startScans();
     }
 
     /** Creates a session for transactions that a transaction manager drives. Makes no request. */

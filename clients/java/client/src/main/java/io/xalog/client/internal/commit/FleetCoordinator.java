@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** The state and the background work behind an XalogFleet: its IDs, its resolver and its running commits. */
-public final class FleetCoordinator {
+public class FleetCoordinator {
     /** The interval is random, so that JVMs take turns at the listing that a node gives to only one of them. */
     private static final long MIN_SCAN_INTERVAL_MILLIS = 500;
     private static final long MAX_SCAN_INTERVAL_MILLIS = 1000;
@@ -58,6 +58,10 @@ public final class FleetCoordinator {
         resolver = new OneSyncResolver(this.stores);
         scanThread = DaemonThreads.createThread(
                 "xalog-fleet-scans", () -> DaemonThreads.repeatTask(MIN_SCAN_INTERVAL_MILLIS, this::scanStores));
+    }
+
+    /** Starts the resolver's scans and the releases of outcomes. */
+    public void startScans() {
         scanThread.start();
     }
 
@@ -108,6 +112,15 @@ public final class FleetCoordinator {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
                 ThreadLocalRandom.current().nextLong(MAX_SCAN_INTERVAL_MILLIS - MIN_SCAN_INTERVAL_MILLIS)));
         return scheduler.isShutdown();
+    }
+
+    /** A simulation overrides this and the next two methods, which are a commit's only access to time. */
+    long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    <T> CompletableFuture<T> completeOnTimeout(CompletableFuture<T> future, T value, long timeoutMillis) {
+        return future.completeOnTimeout(value, timeoutMillis, TimeUnit.MILLISECONDS);
     }
 
     /** task must not block. It is dropped once the fleet is closed. */

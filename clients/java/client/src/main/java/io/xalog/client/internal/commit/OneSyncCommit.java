@@ -23,7 +23,6 @@ import io.xalog.v1.MultiplexResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The owner's side of a fleet's one-phase commit. The transaction is committed once every store's marked vote is
@@ -52,12 +51,13 @@ public final class OneSyncCommit {
     /** Null if the transaction has used no store. */
     private final XalogXid orderedXid;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private volatile CompletableFuture<Void> rollbackDelivery = CompletableFuture.completedFuture(null);
 
     public OneSyncCommit(FleetCoordinator fleet, XalogXid orderedXid) {
         this.fleet = fleet;
         this.orderedXid = orderedXid;
+        startNanos = fleet.getNanoTime();
     }
 
     /** Returns null unless {@link #createUnknownOutcome} has recorded the XID. */
@@ -91,8 +91,13 @@ public final class OneSyncCommit {
 
     /** Waits for up to the request timeout, and ignores interruption. */
     public Outcome waitForOutcome() {
-        return outcome.isDone() ? outcome.join() : Futures.joinFuture(outcome.copy()
-                .completeOnTimeout(Outcome.UNKNOWN, fleet.getRequestTimeout().toNanos(), TimeUnit.NANOSECONDS));
+        return outcome.isDone() ? outcome.join() : Futures.joinFuture(
+                fleet.completeOnTimeout(outcome.copy(), Outcome.UNKNOWN, fleet.getRequestTimeout().toMillis()));
+    }
+
+    /** Has no timeout. */
+    CompletableFuture<Outcome> getOutcome() {
+        return outcome;
     }
 
     /**
@@ -192,7 +197,7 @@ public final class OneSyncCommit {
         MultiplexRequest decision = branches.isEmpty() ? null : MarkedTransaction.buildDecision(orderedXid, isCommit);
         CompletableFuture<Boolean> isSplit = CompletableFuture.completedFuture(false);
         // Such votes leave time for an operator's rollback, so the caller waits for the commits too.
-        boolean hasSlowVotes = System.nanoTime() - startNanos >= OperatorDelay.YOUNG_VOTE_NANOS;
+        boolean hasSlowVotes = fleet.getNanoTime() - startNanos >= OperatorDelay.YOUNG_VOTE_NANOS;
         for (Branch branch : branches) {
             if (report == Outcome.ROLLED_BACK) {
                 branch.recordRollbackDecision();
@@ -230,9 +235,9 @@ public final class OneSyncCommit {
                 isCommit ? BranchState.BRANCH_STATE_ROLLED_BACK : BranchState.BRANCH_STATE_COMMITTED;
         long timeoutMillis = branch.getReportedState() == BranchState.BRANCH_STATE_PREPARED
                 ? PREPARED_ROLLBACK_TIMEOUT_MILLIS : UNANSWERED_ROLLBACK_TIMEOUT_MILLIS;
-        return decisionResponse.thenApply(response -> response.getError().getState() == contraryState)
-                .completeOnTimeout(false, Math.min(timeoutMillis, fleet.getRequestTimeout().toMillis() / 2),
-                        TimeUnit.MILLISECONDS);
+        return fleet.completeOnTimeout(
+                decisionResponse.thenApply(response -> response.getError().getState() == contraryState),
+                false, Math.min(timeoutMillis, fleet.getRequestTimeout().toMillis() / 2));
     }
 
     /** Returns whether response acknowledges a commit. After an operator's decision, the evidence must stay. */

@@ -14,7 +14,7 @@ import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.ReleaseOutcomesRequest;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -90,7 +90,7 @@ public final class OutcomeReleaser {
 
     private static final class SeriesReleases {
         private final RangeSet<Long> finished = TreeRangeSet.create();
-        private final Map<Store, StoreReleases> stores = new HashMap<>();
+        private final Map<Store, StoreReleases> stores = new LinkedHashMap<>();
         /** The next sequence number at the previous round. Below it, only slow transactions split a range. */
         private long settledEnd;
         /** From this sequence number on, another JVM may have used the series too. */
@@ -107,7 +107,7 @@ public final class OutcomeReleaser {
         }
     }
 
-    private final Map<Series, SeriesReleases> allSeries = new HashMap<>();
+    private final Map<Series, SeriesReleases> allSeries = new LinkedHashMap<>();
 
     /** The last round also releases the newest outcomes. The future completes when every store has responded. */
     synchronized CompletableFuture<Void> startRound(boolean isLast) {

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 /**
  * One Multiplex call on a channel of its own, shared by all threads. It is never reopened.
  */
-public final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
+public class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private static final int MAX_REQUEST_SIZE = 72 << 20;
     /** The node's limit for a request with defers_response. */
     private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

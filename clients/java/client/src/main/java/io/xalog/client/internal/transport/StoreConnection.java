@@ -16,7 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** The stream to one store, which it replaces when the last one has failed or its node is deposed. */
-public final class StoreConnection {
+public class StoreConnection {
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** The interval between the attempts to replace a lost stream without a caller doubles within these bounds. */
     private static final int MIN_BACKGROUND_INTERVAL_SECONDS = 1;
@@ -76,13 +76,13 @@ public final class StoreConnection {
     }
 
     /** Returns null if the next request needs {@link #joinAttempt}. */
-    MultiplexStream findOpenStream() {
+    public MultiplexStream findOpenStream() {
         MultiplexStream stream = currentStream;
         return stream != null && stream.acceptsRequests() ? stream : null;
     }
 
     /** It may be closed. Returns null before the first handshake. */
-    MultiplexStream findLatestStream() {
+    public MultiplexStream findLatestStream() {
         return currentStream;
     }
 

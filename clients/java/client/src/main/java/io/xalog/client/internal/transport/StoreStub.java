@@ -44,7 +44,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The node's calls, each with its timeout and its retry policy. */
-public final class StoreStub {
+public class StoreStub {
     private static final Duration NODE_LOCK_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration SLOW_SCAN_DURATION = Duration.ofMillis(500);
     private static final long RETRY_INTERVAL_MILLIS = 20;

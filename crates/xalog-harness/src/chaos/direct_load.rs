@@ -18,7 +18,7 @@ use xalog_proto::{
 
 use super::{
     RESOLUTION_TIMEOUT,
-    operations::{BRANCH_TIMEOUT, OperationGenerator, REQUEST_TIMEOUT},
+    operations::{BRANCH_TIMEOUT, OperationGenerator, REQUEST_TIMEOUT, build_field_row_puts},
 };
 
 const FORMAT_ID: i32 = 7;
@@ -33,19 +33,22 @@ pub enum Role {
     Swapper,
     /// Increments a counter in one phase.
     Incrementer,
+    /// Updates the fields of a row in one phase, and sometimes replaces the row.
+    Updater,
     /// Sends conflicting requests for one branch at once, on two connections.
     Racer,
     /// Keeps a branch in doubt for up to this long, and meanwhile tries to take its locks.
     Staller(Duration),
 }
 
-pub const ROLES: [Role; 10] = [
+pub const ROLES: [Role; 11] = [
     Role::Reader,
     Role::Reader,
     Role::Lister,
     Role::Swapper,
     Role::Swapper,
     Role::Incrementer,
+    Role::Updater,
     Role::Racer,
     Role::Staller(Duration::from_secs(2)),
     Role::Staller(Duration::from_secs(20)),
@@ -60,6 +63,14 @@ struct DirectClient {
     xids: Vec<Xid>,
     /// The latest heuristic decision, which the next one replaces.
     unforgotten_xid: Option<Xid>,
+}
+
+pub async fn create_field_rows(endpoint: &str) -> Result<()> {
+    let client = Client::new(endpoint, ClientOptions::default())?;
+    let xid =
+        Xid { format_id: FORMAT_ID, global_transaction_id: "fields".into(), branch_qualifier: Vec::new() };
+    Branch::new(&client, xid).execute_and_commit(build_field_row_puts()).await?;
+    Ok(())
 }
 
 /// Returns the XIDs that it used, all of them decided.
@@ -85,6 +96,7 @@ pub async fn run_direct_client(
             Role::Lister => drop(direct.list_branches().await),
             Role::Swapper => direct.swap_value().await?,
             Role::Incrementer => direct.increment_counter().await?,
+            Role::Updater => direct.update_fields().await?,
             Role::Racer => direct.race_requests().await?,
             Role::Staller(max_duration) => direct.stall_branch(max_duration).await?,
         }
@@ -128,13 +140,24 @@ impl DirectClient {
         }
     }
 
+    async fn try_read_value(&self, key: &str) -> Option<Vec<u8>> {
+        let read = self.client.read(ReadRequest { operations: vec![get(key)], lock_timeout_ms: Some(0) });
+        read.await.ok()?.results.pop()?.value
+    }
+
+    async fn update_fields(&mut self) -> Result<()> {
+        let mut swap = None;
+        if self.generator.random.random_ratio(1, 4) {
+            let key = self.generator.choose_field_row();
+            swap = self.try_read_value(&key).await.and_then(|row| self.generator.create_row_swap(key, row));
+        }
+        let operations = swap.unwrap_or_else(|| self.generator.create_updates());
+        self.commit_operations(operations).await
+    }
+
     async fn swap_value(&mut self) -> Result<()> {
         let key = self.generator.choose_key();
-        let read =
-            self.client.read(ReadRequest { operations: vec![get(key.clone())], lock_timeout_ms: Some(0) });
-        let Some(old_value) = read.await.ok().and_then(|mut response| response.results.pop()?.value) else {
-            return Ok(());
-        };
+        let Some(old_value) = self.try_read_value(&key).await else { return Ok(()) };
         sleep(self.generator.choose_duration(MAX_THINK_TIME)).await;
         let write = match self.generator.random.random_ratio(1, 8) {
             true => delete(key.clone()),
@@ -213,6 +236,7 @@ impl DirectClient {
                 Some(Kind::Put(write)) => get(write.key),
                 Some(Kind::Delete(write)) => get(write.key),
                 Some(Kind::Increment(write)) => get_committed(write.key),
+                Some(Kind::Update(write)) => get_for_update(write.key),
                 _ => return Ok(()),
             };
         let mut branch = self.create_branch();

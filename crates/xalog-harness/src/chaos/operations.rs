@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_client::operation::{
-    add, delete, get, get_for_update, increment, put, scan, scan_reverse, with_read_committed,
+    add, add_to_field, check, check_field, delete, get, get_for_update, get_ranges, increment, put, scan,
+    scan_reverse, update, with_read_committed,
 };
-use xalog_proto::Operation;
+use xalog_proto::{FieldOperation, Operation};
+
+use crate::history::checker::{FIELD_COUNT, FIELD_SIZE};
 
 /// Few and skewed, so that transactions conflict and segments fill with garbage.
 const HOT_KEY_COUNT: u32 = 400;
@@ -16,6 +19,14 @@ const COUNTER_COUNT: u32 = 50;
 /// Few, so that each has several holders. Stalled branches hold only the first half, so the rest can be read.
 const ESCROW_COUNTER_COUNT: u32 = 6;
 const MAX_ESCROW_VALUE: i64 = 60;
+/// As few as the escrow counters, for the same reason.
+const FIELD_ROW_COUNT: u32 = 6;
+/// Between 0 and `MAX_ESCROW_VALUE`.
+const SLOTS_OFFSET: u32 = 0;
+/// Unbounded, so that each `Put` of the row can write a unique value.
+const REVENUE_OFFSET: u32 = FIELD_SIZE;
+/// 0 or 1, so that a check can guess it.
+const TARIFF_OFFSET: u32 = 2 * FIELD_SIZE;
 const MAX_SCAN_WIDTH: u32 = 10;
 
 /// An abandoned active branch holds its locks for this long.
@@ -110,6 +121,9 @@ impl OperationGenerator {
         if self.random.random_ratio(1, 3) {
             operations.extend(self.create_increments());
         }
+        if self.random.random_ratio(1, 3) {
+            operations.extend(self.create_updates());
+        }
         operations
     }
 
@@ -129,6 +143,57 @@ impl OperationGenerator {
             operations.push(self.create_get(key));
         }
         operations
+    }
+
+    /// Like [`Self::create_increments`]. Some of the operations conflict with each other, and so lock the whole row.
+    pub fn create_updates(&mut self) -> Vec<Operation> {
+        let key = self.choose_field_row();
+        let mut operations = vec![self.create_receipt()];
+        if self.hot_key_ratio > 0.0 && self.random.random_ratio(1, 5) {
+            operations.push(self.create_field_read(key.clone()));
+        }
+        for _ in 0..self.random.random_range(1..=2) {
+            let fields: Vec<_> = (0..self.random.random_range(1..=2)).map(|_| self.create_field()).collect();
+            operations.push(update(key.clone(), fields));
+        }
+        if self.hot_key_ratio > 0.0 && self.random.random_ratio(1, 10) {
+            operations.push(self.create_field_read(key));
+        }
+        operations
+    }
+
+    /// Replaces a row with fields if it still equals `old_row`. `None` if that has the wrong length.
+    pub fn create_row_swap(&mut self, key: String, old_row: Vec<u8>) -> Option<Vec<Operation>> {
+        let mut new_row = old_row.clone();
+        let revenue = new_row.get_mut(REVENUE_OFFSET as usize..)?.first_chunk_mut()?;
+        *revenue = self.random.random_range(0..1_i64 << 48).to_be_bytes();
+        Some(vec![self.create_receipt(), check(key.clone(), Some(old_row)), put(key, new_row)])
+    }
+
+    fn create_field(&mut self) -> FieldOperation {
+        match self.random.random_range(0..20) {
+            0 => add_to_field(TARIFF_OFFSET, [-1, 1][self.random.random_range(0..2)], Some(0), Some(1)),
+            1..5 => check_field(TARIFF_OFFSET, self.random.random_range(0..=1_i64).to_be_bytes()),
+            5..10 => add_to_field(REVENUE_OFFSET, self.random.random_range(1..1000), None, None),
+            _ => {
+                add_to_field(SLOTS_OFFSET, self.random.random_range(-9..=9), Some(0), Some(MAX_ESCROW_VALUE))
+            }
+        }
+    }
+
+    fn create_field_read(&mut self, key: String) -> Operation {
+        let offsets: &[u32] = match self.random.random_range(0..10) {
+            0 => return self.create_get(key),
+            1 => &[SLOTS_OFFSET],
+            2 => &[TARIFF_OFFSET, REVENUE_OFFSET],
+            _ => &[TARIFF_OFFSET],
+        };
+        self.vary_isolation(get_ranges(key, offsets.iter().map(|offset| (*offset, FIELD_SIZE))))
+    }
+
+    pub fn choose_field_row(&mut self) -> String {
+        let count = if self.hot_key_ratio > 0.0 { FIELD_ROW_COUNT } else { FIELD_ROW_COUNT / 2 };
+        format_key("fields", self.random.random_range(0..count))
     }
 
     fn choose_escrow_counter(&mut self) -> String {
@@ -158,6 +223,10 @@ impl OperationGenerator {
                 let key = self.choose_escrow_counter();
                 self.create_get(key)
             }
+            5 if self.hot_key_ratio > 0.0 => {
+                let key = self.choose_field_row();
+                self.create_field_read(key)
+            }
             _ => self.create_get(format_key(prefix, index)),
         }
     }
@@ -178,6 +247,12 @@ impl OperationGenerator {
             ("cold", self.random.random_range(0..COLD_KEY_COUNT))
         }
     }
+}
+
+/// Must be committed on each node before any other operation.
+pub fn build_field_row_puts() -> Vec<Operation> {
+    let row = [0; (FIELD_COUNT * FIELD_SIZE) as usize];
+    (0..FIELD_ROW_COUNT).map(|index| put(format_key("fields", index), row)).collect()
 }
 
 fn format_key(prefix: &str, index: u32) -> String {

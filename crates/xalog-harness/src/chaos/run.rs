@@ -21,7 +21,7 @@ use xalog_proto::Xid;
 use super::{
     ChaosOptions, ChaosReport, FaultKind, HISTORY_FILE_NAME, MaintenanceActivity, Nodes, RESOLUTION_TIMEOUT,
     audit::{query_unanswered_commits, read_node_contents},
-    direct_load::{ROLES, Role, run_direct_client},
+    direct_load::{ROLES, Role, create_field_rows, run_direct_client},
     disk_faults::restart_with_empty_disk,
     faults::{Target, inject_fault},
     operations::OperationGenerator,
@@ -72,6 +72,7 @@ pub fn run_chaos(options: &ChaosOptions, report_progress: ProgressCallback) -> R
             "node {node} has {item_count} rows and in-doubt branches; the run needs empty stores"
         );
     }
+    runtime.block_on(try_join_all(system.endpoints.iter().map(|endpoint| create_field_rows(endpoint))))?;
 
     let observe_node = |node: &ChaosNode| MaintenanceActivity::new(&node.process.data_directory);
     let maintenance = (system.nodes.iter().map(|node| observe_node(&node.lock())))

@@ -67,6 +67,10 @@ fn write_request(formatter: &mut Formatter<'_>, request: &Request) -> fmt::Resul
         other => return write!(formatter, "{other:?}"),
     };
     operations.iter().filter_map(|operation| operation.kind.as_ref()).try_for_each(|kind| match kind {
+        Kind::Get(get) if !get.ranges.is_empty() => {
+            let suffix = if get.read_committed { "_committed" } else { "" };
+            write!(formatter, " get_ranges{suffix}({}, {:?})", get.key.escape_ascii(), get.ranges)
+        }
         Kind::Get(get) if get.read_committed => {
             write!(formatter, " get_committed({})", get.key.escape_ascii())
         }

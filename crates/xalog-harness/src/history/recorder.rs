@@ -15,7 +15,7 @@ use xalog_proto::{MultiplexRequest, MultiplexResponse, Request, Response, operat
 
 use super::{Event, EventKind, History};
 
-/// A longer value is recorded as its first `VALUE_PREFIX_BYTES` bytes and a 64-bit hash of all of it.
+/// A value is recorded as its first `VALUE_PREFIX_BYTES` bytes and a 64-bit hash of all of it, if that is shorter.
 const VALUE_PREFIX_BYTES: usize = 16;
 
 pub struct Recorder {
@@ -112,7 +112,7 @@ impl State {
 }
 
 fn abbreviate_value(value: &mut Vec<u8>) {
-    if value.len() > VALUE_PREFIX_BYTES {
+    if value.len() > VALUE_PREFIX_BYTES + size_of::<u64>() {
         let mut hasher = DefaultHasher::new();
         hasher.write(value);
         value.truncate(VALUE_PREFIX_BYTES);

@@ -176,7 +176,7 @@ async fn processes_divide_the_rate_and_increment_counters_beside_stalled_branche
     let bench = TestBench::start(2);
     bench.add_counters();
     let (dataset, mut increment_count) = (bench.create_dataset().await, 0);
-    for mode in ["one-shot", "interactive"] {
+    for mode in ["one-shot", "interactive", "one-shot --field-updates", "interactive --field-updates"] {
         let report = read_passing_report(
             bench.spawn_bench(&format!("--duration 1s --rate 64 --processes 3 --mode {mode}")),
         );

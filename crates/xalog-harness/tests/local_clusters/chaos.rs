@@ -37,6 +37,8 @@ fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) -> Value {
         "decisions repeated",
         "contradictory decisions refused",
         "dependencies between transactions",
+        "field updates",
+        "ranged reads",
     ] {
         assert!(report["coverage"][name].as_u64() > Some(0), "the run has no {name}");
     }

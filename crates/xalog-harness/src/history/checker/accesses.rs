@@ -2,25 +2,35 @@
 
 use std::{
     borrow::Cow,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     fmt,
     ops::Bound,
 };
 
 use xalog_proto::{
-    Completion, ErrorCode, Increment, Operation, OperationResult, Request, Response, Scan, operation::Kind,
+    Completion, ErrorCode, FieldAdd, Increment, Operation, OperationResult, Request, Response, Scan,
+    operation::Kind,
 };
 
 use super::{
     Report, ViolationKind,
     branches::{Branch, Branches, State, Step},
+    fields::{FIELD_COUNT, split_access},
 };
 use crate::history::{Exchange, History, NEVER, Time, display::format_value};
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key<'h> {
     pub node: u32,
     pub bytes: &'h [u8],
+    /// Set in the accesses to a row with fields.
+    pub field_index: Option<u32>,
+}
+
+impl<'h> Key<'h> {
+    pub fn new(node: u32, bytes: &'h [u8]) -> Self {
+        Self { node, bytes, field_index: None }
+    }
 }
 
 /// `None` is an absent key.
@@ -60,7 +70,8 @@ pub struct Access<'h> {
     pub written: Option<Value<'h>>,
     /// Of an `Add` whose response was lost.
     pub unanswered_delta: Option<i64>,
-    pub increment: Option<&'h Increment>,
+    /// An `Increment`, an add to a field, or what a `Put` changes in a field.
+    pub increment: Option<FieldAdd>,
     /// The sum of the branch's earlier increments of the key.
     pub own_delta: i128,
 }
@@ -70,21 +81,27 @@ type Accesses<'h> = BTreeMap<Key<'h>, Vec<Access<'h>>>;
 struct Collector<'h, 'r> {
     accesses: Accesses<'h>,
     own_writes: HashMap<&'h [u8], Value<'h>>,
-    own_deltas: HashMap<&'h [u8], i128>,
+    own_deltas: HashMap<Key<'h>, i128>,
+    field_rows: &'r HashSet<Key<'h>>,
     report: &'r mut Report,
 }
 
 pub fn collect_accesses<'h>(
     history: &'h History,
     branches: &Branches<'h>,
+    field_rows: &HashSet<Key<'h>>,
     report: &mut Report,
 ) -> Accesses<'h> {
     let mut collector = Collector {
         accesses: list_keys(history),
         own_writes: HashMap::new(),
         own_deltas: HashMap::new(),
+        field_rows,
         report,
     };
+    for (row, index) in field_rows.iter().flat_map(|row| (0..FIELD_COUNT).map(move |index| (row, index))) {
+        collector.accesses.insert(Key { field_index: Some(index), ..*row }, Vec::new());
+    }
     for (index, branch) in branches.all.iter().enumerate() {
         collector.add_branch(Owner::Branch(index), branch);
     }
@@ -97,7 +114,23 @@ pub fn collect_accesses<'h>(
             collector.add_operations(exchange.node, &request.operations, &response.results, &template);
         }
     }
+    collector.accesses.retain(|key, _| !field_rows.contains(key));
     collector.accesses
+}
+
+/// The keys that an `Update` or a ranged `Get` names.
+pub fn list_field_rows(history: &History) -> HashSet<Key<'_>> {
+    let mut rows = HashSet::new();
+    for exchange in &history.exchanges {
+        let operations = exchange.request.get_operations().iter().filter(|operation| operation.has_fields());
+        let keys = operations.filter_map(|operation| operation.kind.as_ref()?.get_key());
+        rows.extend(keys.map(|bytes| Key::new(exchange.node, bytes)));
+    }
+    rows
+}
+
+fn convert_increment(&Increment { delta, minimum, maximum, .. }: &Increment) -> FieldAdd {
+    FieldAdd { offset: 0, delta, minimum, maximum }
 }
 
 /// Every key that was named or returned. A scan accesses those in its range, present or not.
@@ -109,10 +142,11 @@ fn list_keys(history: &History) -> Accesses<'_> {
             Some(Response::Read(response)) => &response.results,
             _ => &[],
         };
-        let named = get_operations(request).iter().filter_map(|operation| operation.kind.as_ref()?.get_key());
+        let named =
+            request.get_operations().iter().filter_map(|operation| operation.kind.as_ref()?.get_key());
         let returned = results.iter().flat_map(|result| &result.rows).map(|row| &row.key[..]);
         for bytes in named.chain(returned) {
-            accesses.entry(Key { node: *node, bytes }).or_default();
+            accesses.entry(Key::new(*node, bytes)).or_default();
         }
     }
     accesses
@@ -187,13 +221,42 @@ impl<'h> Collector<'h, '_> {
                 has_failed: true,
                 ..Access::new(owner, exchange.sent_at, exchange.received_at)
             };
+            let key = Key::new(exchange.node, bytes);
+            self.clear_own_changes();
+            if self.field_rows.contains(&key) {
+                let field_index = error.failed_condition.as_ref().and_then(|condition| condition.field_index);
+                return self.add_failed_field(key, kind, field_index, access);
+            }
             match kind {
                 Kind::Check(check) => access.read = Some(check.expected_value.as_deref().map(Cow::from)),
-                Kind::Increment(increment) => access.increment = Some(increment),
+                Kind::Increment(increment) => access.increment = Some(convert_increment(increment)),
                 _ => return,
             }
-            self.clear_own_changes();
-            self.add_access(Key { node: exchange.node, bytes }, access);
+            self.add_access(key, access);
+        }
+    }
+
+    /// `failed_index` is the index in the operation's fields.
+    fn add_failed_field(
+        &mut self,
+        row: Key<'h>,
+        kind: &'h Kind,
+        failed_index: Option<u32>,
+        template: Access<'h>,
+    ) {
+        let accesses = split_access(kind, None, &template);
+        match (kind, failed_index.and_then(|index| accesses.split_at_checked(index as usize))) {
+            // Any one of the fields may have differed.
+            (Kind::Check(_), _) => {}
+            (Kind::Update(_), Some((earlier, [(index, access), ..]))) => {
+                if earlier.iter().all(|(earlier_index, _)| earlier_index != index) {
+                    self.add_access(Key { field_index: Some(*index), ..row }, access.clone());
+                }
+            }
+            _ => {
+                let message = format!("CONDITION_FAILED reports {row} as absent or short");
+                self.report.add_violation(ViolationKind::UnexpectedResponse, [template.received_at], message);
+            }
         }
     }
 
@@ -227,31 +290,38 @@ impl<'h> Collector<'h, '_> {
                         access.written = Some(encode_counter(sum));
                     }
                 }
-                Kind::Increment(increment) => access.increment = Some(increment),
-                Kind::Update(_) => unimplemented!("the checker has no model of field updates"),
+                Kind::Increment(increment) => access.increment = Some(convert_increment(increment)),
+                Kind::Update(_) => {}
                 Kind::Scan(scan) => {
-                    result.into_iter().for_each(|result| self.add_scan(node, scan, result, &access))
+                    result.into_iter().for_each(|result| self.add_scan(node, kind, scan, result, &access))
                 }
             }
             if let Some(bytes) = kind.get_key() {
-                self.add_access(Key { node, bytes }, access);
+                self.add_row_access(Key::new(node, bytes), kind, operations[..index].last(), access);
             }
         }
     }
 
-    fn add_scan(&mut self, node: u32, scan: &'h Scan, result: &'h OperationResult, template: &Access<'h>) {
-        let requested_start = Key { node, bytes: &scan.start_key };
+    fn add_scan(
+        &mut self,
+        node: u32,
+        kind: &'h Kind,
+        scan: &'h Scan,
+        result: &'h OperationResult,
+        template: &Access<'h>,
+    ) {
+        let requested_start = Key::new(node, &scan.start_key);
         let requested_end = match &scan.end_key[..] {
-            [] => Key { node: node + 1, bytes: &[] },
-            bytes => Key { node, bytes },
+            [] => Key::new(node + 1, &[]),
+            bytes => Key::new(node, bytes),
         };
-        let (start, end) = match result.resume_key.as_deref().map(|bytes| Key { node, bytes }) {
+        let (start, end) = match result.resume_key.as_deref().map(|bytes| Key::new(node, bytes)) {
             Some(key) if scan.reverse => (key.max(requested_start), requested_end),
             Some(key) => (requested_start, key.min(requested_end)),
             None => (requested_start, requested_end),
         };
         let range = self.accesses.range((Bound::Included(start), Bound::Excluded(end.max(start))));
-        let mut keys: Vec<Key> = range.map(|(key, _)| *key).collect();
+        let mut keys: Vec<Key> = range.map(|(key, _)| *key).filter(|key| key.field_index.is_none()).collect();
         if scan.reverse {
             keys.reverse();
             self.report.add_count("reverse scans", 1);
@@ -259,12 +329,34 @@ impl<'h> Collector<'h, '_> {
         let mut rows = result.rows.iter().peekable();
         for key in keys {
             let value = rows.next_if(|row| row.key == key.bytes).map(|row| Cow::from(&row.value[..]));
-            self.add_access(key, Access { read: Some(value), ..template.clone() });
+            self.add_row_access(key, kind, None, Access { read: Some(value), ..template.clone() });
         }
         self.report.add_count("scans", 1);
         if rows.next().is_some() || (scan.limit != 0 && result.rows.len() > scan.limit as usize) {
             let message = format!("the scan from {start} returned rows out of order, range or limit");
             self.report.add_violation(ViolationKind::UnexpectedResponse, [template.received_at], message);
+        }
+    }
+
+    fn add_row_access(
+        &mut self,
+        key: Key<'h>,
+        kind: &'h Kind,
+        previous: Option<&Operation>,
+        access: Access<'h>,
+    ) {
+        if !self.field_rows.contains(&key) {
+            return self.add_access(key, access);
+        }
+        let count_name = match kind {
+            Kind::Update(_) => "field updates",
+            Kind::Get(get) if !get.ranges.is_empty() => "ranged reads",
+            Kind::Put(_) => "puts of rows with fields",
+            _ => "whole reads of rows with fields",
+        };
+        self.report.add_count(count_name, 1);
+        for (index, access) in split_access(kind, previous, &access) {
+            self.add_access(Key { field_index: Some(index), ..key }, access);
         }
     }
 
@@ -282,9 +374,9 @@ impl<'h> Collector<'h, '_> {
         if let Some(value) = &access.written {
             self.own_writes.insert(key.bytes, value.clone());
         }
-        access.own_delta = self.own_deltas.get(key.bytes).copied().unwrap_or(0);
+        access.own_delta = self.own_deltas.get(&key).copied().unwrap_or(0);
         if let Some(increment) = access.increment {
-            self.own_deltas.insert(key.bytes, access.own_delta + i128::from(increment.delta));
+            self.own_deltas.insert(key, access.own_delta + i128::from(increment.delta));
         }
         self.accesses.entry(key).or_default().push(access);
     }
@@ -320,15 +412,10 @@ impl Owner {
 
 impl fmt::Display for Key<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(index) = self.field_index {
+            write!(formatter, "field {index} of ")?;
+        }
         write!(formatter, "key \"{}\" on node {}", self.bytes.escape_ascii(), self.node)
-    }
-}
-
-pub fn get_operations(request: &Request) -> &[Operation] {
-    match request {
-        Request::Execute(request) => &request.operations,
-        Request::Read(request) => &request.operations,
-        _ => &[],
     }
 }
 
@@ -338,6 +425,7 @@ pub fn get_lock_mode(kind: &Kind) -> LockMode {
         Kind::Get(get) if get.read_committed => LockMode::ReadCommitted,
         Kind::Scan(scan) if scan.read_committed => LockMode::ReadCommitted,
         Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) => LockMode::Exclusive,
+        Kind::Update(update) if !update.has_add() => LockMode::Shared,
         Kind::Increment(_) | Kind::Update(_) => LockMode::Escrow,
         Kind::Get(_) | Kind::Check(_) | Kind::Scan(_) => LockMode::Shared,
     }

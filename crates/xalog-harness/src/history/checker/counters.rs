@@ -1,12 +1,13 @@
 //! Escrow counters: a read returns the sum of the committed increments, a grant holds in every outcome
 //! of the undecided ones, and so does a `CONDITION_FAILED`.
 //!
-//! Increments commute, so a counter has no order of versions and adds no edge to the dependency graph.
+//! Increments commute, so a counter has no order of versions. Its dependencies are between reads and increments.
 
 use super::{
     Report, ViolationKind,
-    accesses::{Access, Key, Owner},
+    accesses::{Access, Key, LockMode, Owner},
     branches::Branches,
+    serializability::{Dependency, DependencyGraph},
 };
 use crate::history::{Time, display::format_value};
 
@@ -109,6 +110,23 @@ pub fn check_counter(key: Key, accesses: &[Access], branches: &Branches, report:
     }
 }
 
+/// A locking read follows each increment that was granted before it, whose decision it has awaited, and precedes each
+/// that was sent after it.
+pub fn add_dependencies(accesses: &[Access], graph: &mut DependencyGraph) {
+    let list_intervals = |is_selected: fn(&Access) -> bool| -> Vec<(Time, Time, Owner)> {
+        // All intervals of an owner start with its first access, so that it never depends on itself.
+        let find_interval = |run: &[Access]| {
+            let access = run.iter().find(|access| access.is_completed && is_selected(access))?;
+            Some((run[0].sent_at, access.received_at, access.owner))
+        };
+        split_by_owner(accesses).filter_map(find_interval).collect()
+    };
+    let increments = list_intervals(|access| access.increment.is_some());
+    let reads = list_intervals(|access| access.read.is_some() && access.mode != LockMode::ReadCommitted);
+    graph.add_ordered_dependencies(&increments, &reads, Dependency::WriteRead);
+    graph.add_ordered_dependencies(&reads, &increments, Dependency::ReadWrite);
+}
+
 /// `reserved_delta` is the part of the reader's `own_delta` that `positive` or `negative` may include.
 fn find_wrong_read(
     access: &Access,
@@ -116,12 +134,17 @@ fn find_wrong_read(
     positive: &Deltas,
     negative: &Deltas,
 ) -> Option<(ViolationKind, String)> {
-    let value = access.read.as_ref().filter(|_| !access.has_failed)?.as_deref();
+    let value = access.read.as_ref()?.as_deref();
     let lowest = access.own_delta - reserved_delta.max(0) + positive.get_min_read(access)
         - negative.get_max_committed(access);
     let highest = access.own_delta - reserved_delta.min(0) + positive.get_max_committed(access)
         - negative.get_min_read(access);
     let actual = match value.map_or(Some(0), |bytes| bytes.try_into().ok().map(i64::from_be_bytes)) {
+        Some(count) if access.has_failed && lowest == highest && lowest == count.into() => {
+            let reason = format!("got CONDITION_FAILED for a check of {count}, which was its value");
+            return Some((ViolationKind::PrematureConditionFailure, reason));
+        }
+        _ if access.has_failed => return None,
         Some(count) if (lowest..=highest).contains(&count.into()) => return None,
         Some(count) => count.to_string(),
         None => format_value(value),

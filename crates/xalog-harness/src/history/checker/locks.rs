@@ -1,11 +1,14 @@
 //! Promise 3: conflicting accesses exclude each other, and nothing else is refused.
 
+use std::collections::HashSet;
+
 use xalog_proto::{ErrorCode, Response, operation::Kind};
 
 use super::{
     Report, ViolationKind,
-    accesses::{Access, Key, LockMode, get_lock_mode, get_operations},
+    accesses::{Access, Key, LockMode, get_lock_mode},
     branches::{Branch, Branches},
+    fields::{FieldLocks, covers_key},
     outcomes::find_node_stop,
 };
 use crate::history::{Exchange, History, Time};
@@ -50,7 +53,12 @@ fn check_writers(
 
 /// The branch that a `LOCK_CONFLICT` names can still have held a lock that conflicts with the refused
 /// one, or with a writer that was queued ahead of it.
-pub fn check_refusals(history: &History, branches: &Branches, report: &mut Report) {
+pub fn check_refusals(
+    history: &History,
+    branches: &Branches,
+    field_rows: &HashSet<Key>,
+    report: &mut Report,
+) {
     for exchange in &history.exchanges {
         let Some(Response::Error(error)) = &exchange.response else { continue };
         if error.code() != ErrorCode::LockConflict {
@@ -61,13 +69,18 @@ pub fn check_refusals(history: &History, branches: &Branches, report: &mut Repor
             continue;
         };
         report.add_count("lock conflicts checked against their holder", 1);
-        let operations = get_operations(&exchange.request).iter().enumerate();
+        let operations = exchange.request.get_operations().iter().enumerate();
         let mut refused = operations
             .filter(|(index, _)| error.operation_index.is_none_or(|failed| failed as usize == *index))
             .filter_map(|(_, operation)| operation.kind.as_ref());
         let is_justified = branches.find(exchange.node, blocking_xid).is_some_and(|holder| {
             can_hold_locks(history, holder, exchange)
                 && refused.any(|kind| {
+                    if let Some(key) = kind.get_key()
+                        && field_rows.contains(&Key::new(exchange.node, key))
+                    {
+                        return can_block_fields(history, branches, holder, exchange, key);
+                    }
                     holder.list_operations().any(|held| do_conflict(kind, held))
                         || list_waiting_operations(history, exchange).any(|waiting| {
                             do_conflict(kind, waiting)
@@ -83,8 +96,28 @@ pub fn check_refusals(history: &History, branches: &Branches, report: &mut Repor
     }
 }
 
+/// Behind other waiters of the row, a request may wait for a holder with which it could share it.
+fn can_block_fields(
+    history: &History,
+    branches: &Branches,
+    holder: &Branch,
+    refused: &Exchange,
+    key: &[u8],
+) -> bool {
+    let refused_locks = match refused.request.get_xid().and_then(|xid| branches.find(refused.node, xid)) {
+        Some(branch) => FieldLocks::collect_locks(key, branch.list_operations()),
+        None => {
+            let operations = refused.request.get_operations().iter();
+            FieldLocks::collect_locks(key, operations.filter_map(|operation| operation.kind.as_ref()))
+        }
+    };
+    holder.list_operations().any(|held| covers_key(held, key))
+        && (refused_locks.may_conflict(&FieldLocks::collect_locks(key, holder.list_operations()))
+            || list_waiting_operations(history, refused).any(|waiting| covers_key(waiting, key)))
+}
+
 fn can_hold_locks(history: &History, holder: &Branch, refused: &Exchange) -> bool {
-    let executes = holder.exchanges.iter().filter(|exchange| !get_operations(&exchange.request).is_empty());
+    let executes = holder.exchanges.iter().filter(|exchange| !exchange.request.get_operations().is_empty());
     let last_execute =
         executes.map(|execute| execute.sent_at).rfind(|sent_at| *sent_at < refused.received_at);
     last_execute.is_some_and(|executed_at| {
@@ -104,7 +137,7 @@ fn list_waiting_operations<'h>(history: &'h History, refused: &Exchange) -> impl
             && find_node_stop(history, refused.node, exchange.sent_at, refused.sent_at).is_none()
     });
     concurrent
-        .flat_map(|exchange| get_operations(&exchange.request))
+        .flat_map(|exchange| exchange.request.get_operations())
         .filter_map(|operation| operation.kind.as_ref())
 }
 
@@ -114,9 +147,9 @@ fn do_conflict(first: &Kind, second: &Kind) -> bool {
     (is_write(first) || is_write(second))
         && get_lock_mode(second) != LockMode::ReadCommitted
         && match (first, second) {
-            (Kind::Scan(scan), other) | (other, Kind::Scan(scan)) => other.get_key().is_some_and(|key| {
-                *key >= *scan.start_key && (scan.end_key.is_empty() || *key < *scan.end_key)
-            }),
+            (scan @ Kind::Scan(_), other) | (other, scan @ Kind::Scan(_)) => {
+                other.get_key().is_some_and(|key| covers_key(scan, key))
+            }
             _ => first.get_key() == second.get_key(),
         }
 }

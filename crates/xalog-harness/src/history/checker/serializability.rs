@@ -32,6 +32,29 @@ pub struct DependencyGraph {
     vertices: HashMap<Owner, NodeIndex>,
 }
 
+/// Adds a path from each of `earlier` to each of `later` that starts after its end.
+fn add_interval_order(
+    graph: &mut DiGraph<Option<Owner>, Dependency>,
+    mut earlier: Vec<(Time, Time, NodeIndex)>,
+    later: &[(Time, Time, NodeIndex)],
+    dependency: Dependency,
+) {
+    earlier.sort_by_key(|(_, ended_at, _)| *ended_at);
+    let points: Vec<NodeIndex> = earlier.iter().map(|_| graph.add_node(None)).collect();
+    for (index, (_, _, vertex)) in earlier.iter().enumerate() {
+        graph.add_edge(*vertex, points[index], dependency);
+        if let Some(next_point) = points.get(index + 1) {
+            graph.add_edge(points[index], *next_point, Dependency::RealTime);
+        }
+    }
+    for (started_at, _, vertex) in later {
+        let ended_count = earlier.partition_point(|(_, ended_at, _)| ended_at < started_at);
+        if ended_count > 0 {
+            graph.add_edge(points[ended_count - 1], *vertex, Dependency::RealTime);
+        }
+    }
+}
+
 impl DependencyGraph {
     pub fn new(history: &History, branches: &Branches) -> Self {
         let (mut graph, mut vertices) = (DiGraph::new(), HashMap::new());
@@ -58,18 +81,7 @@ impl DependencyGraph {
             intervals.push((read.sent_at, read.received_at, vertex));
         }
 
-        intervals.sort_by_key(|(_, ended_at, _)| *ended_at);
-        let points: Vec<NodeIndex> = intervals.iter().map(|_| graph.add_node(None)).collect();
-        for (index, (started_at, _, vertex)) in intervals.iter().enumerate() {
-            graph.add_edge(*vertex, points[index], Dependency::RealTime);
-            if let Some(next_point) = points.get(index + 1) {
-                graph.add_edge(points[index], *next_point, Dependency::RealTime);
-            }
-            let ended_count = intervals.partition_point(|(_, ended_at, _)| ended_at < started_at);
-            if ended_count > 0 {
-                graph.add_edge(points[ended_count - 1], *vertex, Dependency::RealTime);
-            }
-        }
+        add_interval_order(&mut graph, intervals.clone(), &intervals, Dependency::RealTime);
         Self { graph, vertices }
     }
 
@@ -81,6 +93,20 @@ impl DependencyGraph {
         {
             self.graph.add_edge(earlier, later, dependency);
         }
+    }
+
+    /// Each of `later` depends on each of `earlier` that ends before its start. Omits the uncommitted owners.
+    pub fn add_ordered_dependencies(
+        &mut self,
+        earlier: &[(Time, Time, Owner)],
+        later: &[(Time, Time, Owner)],
+        dependency: Dependency,
+    ) {
+        let [earlier, later] = [earlier, later].map(|intervals| {
+            let find_vertex = |&(start, end, owner)| Some((start, end, *self.vertices.get(&owner)?));
+            intervals.iter().filter_map(find_vertex).collect::<Vec<_>>()
+        });
+        add_interval_order(&mut self.graph, earlier, &later, dependency);
     }
 
     pub fn check_acyclicity(&self, branches: &Branches, report: &mut Report) {

@@ -2,6 +2,7 @@
 
 mod counters;
 mod decisions;
+mod fields;
 mod locks;
 mod reads;
 mod recovery;

@@ -97,6 +97,7 @@ final class Booking {
             throw failure;
         }
         recordOutcome(attempt, Outcome.COMMITTED);
+        process.presentCounterKeys.addAll(attempt.incrementedKeys);
         if (!attempt.writtenKeys.isEmpty()) {
             process.commitCount.incrementAndGet();
         }
@@ -108,7 +109,8 @@ final class Booking {
         if (usesPostgres && isPostgresFirst) {
             insertPostgresRow();
         }
-        new Workload(attempt, enlistSessions(), process.settings.coldRegisterCount(), random).runOperations();
+        new Workload(attempt, enlistSessions(), process.settings.coldRegisterCount(), process.presentCounterKeys,
+                random).runOperations();
         if (usesPostgres && !isPostgresFirst) {
             insertPostgresRow();
         }

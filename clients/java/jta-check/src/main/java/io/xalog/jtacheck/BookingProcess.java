@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +40,8 @@ final class BookingProcess {
     final DataSource postgres;
     final HistoryFile history;
     final AtomicLong commitCount = new AtomicLong();
+    /** The counters that this JVM has committed to. A field update requires an existing row. */
+    final Set<String> presentCounterKeys = ConcurrentHashMap.newKeySet();
     private final AtomicLong idCount = new AtomicLong();
     private final List<Thread> threads = new ArrayList<>();
     private final Random random;

@@ -4,6 +4,7 @@ import static io.xalog.jtacheck.Keys.decodeText;
 import static io.xalog.jtacheck.Keys.encodeText;
 import static io.xalog.jtacheck.Keys.getRegisterKey;
 
+import io.xalog.client.Fields;
 import io.xalog.client.KeyValueReader;
 import io.xalog.client.OperationBatch;
 import io.xalog.client.Operations;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 
 /** The random operations of one attempt. It reads on all of its stores, and then writes on any number of them. */
 final class Workload {
@@ -24,10 +26,13 @@ final class Workload {
     private final Map<Integer, XalogSession> sessions;
     private final Random random;
     private final int registerCount;
+    private final Set<String> presentCounterKeys;
     /** By store index, the register that the attempt reads and may write. */
     private final Map<Integer, Integer> registerIndexes = new LinkedHashMap<>();
 
-    Workload(Attempt attempt, Map<Integer, XalogSession> sessions, int coldRegisterCount, Random random) {
+    Workload(Attempt attempt, Map<Integer, XalogSession> sessions, int coldRegisterCount,
+            Set<String> presentCounterKeys, Random random) {
+        this.presentCounterKeys = presentCounterKeys;
         this.attempt = attempt;
         this.sessions = sessions;
         this.random = random;
@@ -66,7 +71,9 @@ final class Workload {
 
     private void readCounter(int storeIndex, XalogSession session) {
         String key = Keys.getCounterKey(storeIndex, sessions.keySet());
-        attempt.readCounters.put(key, Keys.decodeCounter(session.get(encodeText(key))));
+        byte[] value = random.nextBoolean() ? session.get(encodeText(key))
+                : session.getRanges(encodeText(key), Fields.range(0, Long.BYTES));
+        attempt.readCounters.put(key, Keys.decodeCounter(value));
     }
 
     private Operation buildRead(int storeIndex) {
@@ -115,13 +122,18 @@ final class Workload {
         attempt.participants.add(Integer.toString(storeIndex));
         attempt.writtenKeys.add(getKey(storeIndex));
         attempt.incrementedKeys.add(counterKey);
+        // Half of the counters get field updates, once an increment has created them.
+        boolean usesFields = presentCounterKeys.contains(counterKey)
+                && writtenIndexes.stream().mapToInt(Integer::intValue).sum() % 2 == 0;
         List<Operation> writes = new ArrayList<>(List.of(
                 Operations.put(encodeText(Keys.getRowPrefix(storeIndex) + attempt.id), new byte[0]),
                 Operations.put(encodeText(getKey(storeIndex)), Keys.encodeVersion(getKey(storeIndex), attempt.id)),
-                Operations.increment(encodeText(counterKey), 1)));
+                usesFields ? Operations.update(encodeText(counterKey), Fields.add(0, 1, 0))
+                        : Operations.increment(encodeText(counterKey), 1)));
         if (random.nextInt(50) == 0) {
             // The bound always fails. If the writes are deferred, this store votes no while the others vote yes.
-            writes.add(Operations.increment(encodeText("sold-out"), -1, 0));
+            writes.add(usesFields ? Operations.update(encodeText(counterKey), Fields.add(0, -(1L << 60), 0))
+                    : Operations.increment(encodeText("sold-out"), -1, 0));
         }
         return writes.toArray(new Operation[0]);
     }

@@ -7,10 +7,11 @@ use std::{
 
 use bytesize::ByteSize;
 use clap::{ArgMatches, Args, FromArgMatches, Id, parser::ValueSource};
-use xalog_client::{AdminClient, Client, ClientOptions, TlsContext, TlsFiles};
+use xalog_client::{ClientOptions, TlsContext, TlsFiles};
 use xalog_log::SegmentId;
 
 use crate::exit_status::ExitStatus;
+pub use crate::store_selection::ConnectionArguments;
 
 pub const DEFAULT_ENDPOINT: &str = "127.0.0.1:7420";
 
@@ -114,43 +115,5 @@ impl TlsArguments {
     /// The default client options, with these TLS files.
     pub fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
         Ok(ClientOptions { tls_context: self.start_reloading()?, ..ClientOptions::default() })
-    }
-}
-
-/// How a subcommand reaches one node. Flatten it last, since it sets the help heading.
-#[derive(Args, Clone)]
-#[command(next_help_heading = "Connection")]
-pub struct ConnectionArguments {
-    /// The node's address, or those of a group's members joined by +
-    #[arg(long, env = "XALOG_ENDPOINT", value_name = "HOST:PORT", default_value = DEFAULT_ENDPOINT)]
-    pub endpoint: String,
-    /// Refuse any store but this one
-    #[arg(long, env = "XALOG_STORE_ID", value_name = "HEX", value_parser = parse_store_id)]
-    pub store_id: Option<[u8; 16]>,
-    /// Longest wait for each response
-    #[arg(long, env = "XALOG_TIMEOUT", value_name = "DURATION", default_value = "30s")]
-    #[arg(value_parser = parse_duration)]
-    pub timeout: Duration,
-    #[command(flatten)]
-    pub tls: TlsArguments,
-}
-
-impl ConnectionArguments {
-    pub fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
-        Ok(ClientOptions {
-            expected_store_id: self.store_id.map(Vec::from),
-            request_timeout: self.timeout,
-            // A command may have begun on a restored copy, and resume or reconnect on the original.
-            skip_stale_mark: true,
-            ..self.tls.build_client_options()?
-        })
-    }
-
-    pub fn create_admin_client(&self) -> anyhow::Result<AdminClient> {
-        Ok(AdminClient::new(&self.endpoint, self.build_client_options()?)?)
-    }
-
-    pub fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(&self.endpoint, self.build_client_options()?)?)
     }
 }

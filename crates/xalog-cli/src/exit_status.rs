@@ -5,6 +5,7 @@ use std::{fmt, io, process::ExitCode};
 use xalog_archive::ArchiveError;
 use xalog_client::ClientError;
 use xalog_engine::{Failure, StoreError};
+use xalog_fleet::FleetFileError;
 use xalog_log::LogError;
 use xalog_proto::ErrorCode;
 use xalog_replication::ReplicationError;
@@ -75,6 +76,15 @@ impl From<&ArchiveError> for ExitStatus {
     }
 }
 
+impl From<&FleetFileError> for ExitStatus {
+    fn from(error: &FleetFileError) -> Self {
+        match error {
+            FleetFileError::Unwritable(..) => Self::Failure,
+            _ => Self::InvalidArgument,
+        }
+    }
+}
+
 impl From<&ReplicationError> for ExitStatus {
     fn from(error: &ReplicationError) -> Self {
         match error {
@@ -110,6 +120,7 @@ pub fn find_exit_status(error: &anyhow::Error) -> ExitStatus {
         let status = cause.downcast_ref::<StatusError>().map(|error| error.status);
         let status = status.or_else(|| cause.downcast_ref::<ReplicationError>().map(ExitStatus::from));
         let status = status.or_else(|| cause.downcast_ref::<ArchiveError>().map(ExitStatus::from));
+        let status = status.or_else(|| cause.downcast_ref::<FleetFileError>().map(ExitStatus::from));
         status.or_else(|| cause.downcast_ref::<ClientError>().map(ExitStatus::from))
     });
     let is_corrupted = || {

@@ -3,6 +3,7 @@
 pub mod arguments;
 pub mod exit_status;
 pub mod path_arguments;
+pub mod store_selection;
 
 use rustix::{fs::Mode, process::umask};
 

@@ -50,6 +50,11 @@ impl FleetEditor {
         &self.fleet
     }
 
+    /// Also removes the comments.
+    pub fn remove_all_stores(&mut self) {
+        (self.document, self.fleet) = Default::default();
+    }
+
     /// Adds `store`, or sets the addresses of the one that has its name and ID.
     pub fn put_store(&mut self, store: &FleetStore) -> Result<(), FleetFileError> {
         let create_error = |reason| FleetFileError::InvalidEdit(self.path.clone(), reason);

@@ -6,7 +6,11 @@ use anyhow::Result;
 use clap::Args;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use xalog_client::{ClientError, ClientOptions};
+use xalog_cli::{
+    derive_arguments,
+    store_selection::{Selection, SelectionFlags},
+};
+use xalog_client::{ClientError, ClientOptions, FleetEndpoint};
 use xalog_proto::Xid;
 
 use crate::{
@@ -15,34 +19,57 @@ use crate::{
     output::{escape_bytes, print_line, print_table},
 };
 
-/// One store or several. Flatten it last. `XALOG_ENDPOINTS` does not apply, so that a variable which is set
-/// for `status` does not change what a command for one store does.
-#[derive(Args, Clone)]
-pub struct FleetArguments {
+/// `XALOG_ENDPOINTS` does not apply, so that a variable which is set for `status` does not change what a command for one
+/// store does.
+#[derive(Args)]
+struct FleetFlags {
     #[command(flatten)]
     explicit_flags: ExplicitFlags,
-    /// Every store of the fleet, instead of --endpoint and --store-id; + joins the members of a group
+    /// Every store of the fleet, instead of --fleet; + joins the members of a group
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
     #[command(flatten)]
+    selection: SelectionFlags,
+}
+
+/// One store or several. Flatten it last.
+#[derive(Clone)]
+pub struct FleetArguments {
+    explicit_flags: ExplicitFlags,
+    endpoints: Vec<String>,
+    /// Empty without a fleet file.
+    fleet_endpoints: Vec<FleetEndpoint>,
     pub connection: ConnectionArguments,
 }
+
+derive_arguments!(FleetArguments, FleetFlags, |FleetFlags { explicit_flags, mut endpoints, selection }| {
+    let Selection { connection, whole_fleet } = selection.select_stores(!endpoints.is_empty())?;
+    let fleet_endpoints = whole_fleet.unwrap_or_default();
+    endpoints.extend(fleet_endpoints.iter().map(|store| store.get_endpoint().into()));
+    Ok(FleetArguments { explicit_flags, endpoints, fleet_endpoints, connection })
+});
 
 impl FleetArguments {
     pub fn is_fleet(&self) -> bool {
         !self.endpoints.is_empty()
     }
 
+    fn find_fleet_endpoint(&self, endpoint: &str) -> Option<&FleetEndpoint> {
+        self.fleet_endpoints.iter().find(|store| store.get_endpoint() == endpoint)
+    }
+
     pub fn with_endpoints(&self, endpoints: Vec<String>) -> Self {
         Self { endpoints, ..self.clone() }
     }
 
-    pub fn list_endpoints(&self) -> Result<Vec<&str>> {
+    fn list_endpoints(&self) -> Result<Vec<&str>> {
         let endpoints: Vec<&str> = split_endpoint_list(&self.endpoints);
         let mut seen_endpoints = BTreeSet::new();
         let message = match endpoints.iter().find(|endpoint| !seen_endpoints.insert(**endpoint)) {
             Some(endpoint) => format!("--endpoints lists {endpoint:?} twice"),
-            None if endpoints.is_empty() => "--endpoints is missing or empty; it needs every store".into(),
+            None if endpoints.is_empty() => {
+                "--endpoints is missing or empty; pass it or --fleet, with every store".into()
+            }
             None => return Ok(endpoints),
         };
         Err(ExitStatus::InvalidArgument.with_message(message))
@@ -55,13 +82,28 @@ impl FleetArguments {
         Ok(ClientOptions { expected_store_id: None, ..self.connection.build_client_options()? })
     }
 
-    /// Runs `query` for all endpoints concurrently.
+    /// Each store's endpoint, with the options that its clients need. One store if this is no fleet.
+    pub fn list_stores(&self) -> Result<Vec<(&str, ClientOptions)>> {
+        if !self.is_fleet() {
+            return Ok(vec![(&self.connection.endpoint, self.connection.build_client_options()?)]);
+        }
+        let options = self.build_client_options()?;
+        let add_options = |endpoint| match self.find_fleet_endpoint(endpoint) {
+            Some(store) => (endpoint, options.clone().with_fleet_endpoint(store)),
+            None => (endpoint, options.clone()),
+        };
+        Ok(self.list_endpoints()?.into_iter().map(add_options).collect())
+    }
+
+    /// Runs `query` for all stores concurrently. Fails if this is no fleet.
     pub async fn query_stores<T>(
         &self,
         query: impl AsyncFn(&str, ClientOptions) -> Result<T, ClientError>,
     ) -> Result<FleetResults<'_, T>> {
-        let (endpoints, options) = (self.list_endpoints()?, self.build_client_options()?);
-        let results = join_all(endpoints.iter().map(|endpoint| query(endpoint, options.clone()))).await;
+        let endpoints = self.list_endpoints()?;
+        let results =
+            join_all(self.list_stores()?.into_iter().map(|(endpoint, options)| query(endpoint, options)))
+                .await;
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
         match errors.find(|error| matches!(error, ClientError::InvalidArgument(_))) {
             Some(error) => Err(error.clone().into()),
@@ -119,14 +161,23 @@ impl<T> FleetResults<'_, T> {
     /// object with the listing added, instead of a table.
     pub fn print_transactions<const N: usize>(
         &self,
+        fleet: &FleetArguments,
         json_object: Option<Value>,
-        header: [&str; N],
+        mut header: [&str; N],
         list_branches: impl Fn(&T) -> Vec<ListedBranch<N>>,
     ) -> Result<()> {
         let mut branches = Vec::new();
+        if !fleet.fleet_endpoints.is_empty() {
+            header[1] = "STORE";
+        }
         for (endpoint, response) in self.list_responses() {
             for mut branch in list_branches(response) {
                 (branch.row[1], branch.object["endpoint"]) = (endpoint.into(), endpoint.into());
+                if let Some(name) =
+                    fleet.find_fleet_endpoint(endpoint).map(|store| &store.get_store().name[..])
+                {
+                    (branch.row[1], branch.object["store"]) = (name.into(), name.into());
+                }
                 branches.push(branch);
             }
         }

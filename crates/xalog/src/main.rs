@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 mod file_system_check;
 mod fleet;
+mod fleet_summary;
 mod linked_directories;
 mod log_writer;
 mod memory_defaults;

@@ -119,8 +119,11 @@ impl LocalNode {
 
     /// Runs `xalog` with `arguments` and this member's address.
     pub fn run_command(&self, arguments: &[&str]) -> Result<()> {
-        run_command(Command::new(&self.executable).args(arguments).args(["--endpoint", &self.get_endpoint()]))
-            .map(drop)
+        let mut command = Command::new(&self.executable);
+        run_command(
+            command.env_remove("XALOG_FLEET").args(arguments).args(["--endpoint", &self.get_endpoint()]),
+        )
+        .map(drop)
     }
 
     /// Takes effect at the next start. `addresses` may include `own_address`.

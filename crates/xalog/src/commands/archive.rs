@@ -14,6 +14,7 @@ use tokio::net::TcpListener;
 use xalog_archive::{
     Archive, ArchiveMetrics, ArchiverOptions, Gap, VerificationReport, run_archiver, serve_metrics,
 };
+use xalog_cli::store_selection::FleetFlag;
 use xalog_client::ClientOptions;
 use xalog_log::StoreId;
 
@@ -33,14 +34,11 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// archivers may share an archive.
 #[derive(Args)]
 pub struct Arguments {
-    /// Every store of the fleet, with a group's members joined by +
-    #[arg(
-        long,
-        env = "XALOG_ENDPOINTS",
-        value_name = "HOST:PORT,...",
-        value_delimiter = ',',
-        required = true
-    )]
+    #[command(flatten)]
+    fleet_flag: FleetFlag,
+    /// Every store of the fleet, instead of --fleet; + joins the members of a group
+    #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(required_unless_present = "fleet")]
     endpoints: Vec<String>,
     /// An existing directory, or s3://BUCKET/PREFIX with the AWS_* variables
     #[arg(long, env = "XALOG_ARCHIVE", value_name = "URL")]
@@ -82,6 +80,7 @@ fn create_duration_parser(
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
+        fleet_flag,
         endpoints,
         archive,
         retention,
@@ -92,14 +91,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         accept_history_change,
         daemon,
     } = arguments;
-    let endpoints = split_endpoint_list::<String>(&endpoints);
-    if endpoints.is_empty() {
+    let fleet_file = fleet_flag.open_file()?;
+    let endpoints = if fleet_file.is_some() { Vec::new() } else { split_endpoint_list::<String>(&endpoints) };
+    if endpoints.is_empty() && fleet_file.is_none() {
         return Err(ExitStatus::InvalidArgument.with_message("--endpoints is empty"));
     }
     daemon.run(async |_, shutdown| {
         let options = ArchiverOptions {
             endpoints,
-            fleet_file: None,
+            fleet_file,
             retired_store_ids: retire_store.into_iter().map(StoreId).collect(),
             accepted_change_round_number: accept_history_change,
             client_options: ClientOptions {

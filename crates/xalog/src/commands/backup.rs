@@ -26,7 +26,6 @@ use xalog_replication::{
 
 use self::leader_change::{AttemptStore, repeat_after_leader_change};
 use super::{
-    daemon::raise_open_file_limit,
     fleet_backup::{
         FleetDirectory, FleetRestoreArguments, RestoreOptions, back_up_fleet, restore_fleet, restore_plan,
     },
@@ -113,6 +112,8 @@ async fn run_copy(
 /// previous backup, and the next run resumes.
 #[derive(Args)]
 pub struct BackupArguments {
+    #[command(flatten)]
+    explicit_flags: ExplicitFlags,
     /// Missing, empty, or an earlier backup of the same store or fleet
     #[arg(long, env = "XALOG_BACKUP_DIRECTORY", value_name = "DIRECTORY")]
     backup_directory: PathBuf,
@@ -122,19 +123,18 @@ pub struct BackupArguments {
     /// Read and repair every file of the earlier backup [default: as many bytes as are copied, and at least 1 GiB]
     #[arg(long)]
     check_all: bool,
-    /// With --endpoints: a node that has held commits for this long resumes them, and the backup fails
-    #[arg(long, value_name = "DURATION", default_value = "500ms", value_parser = parse_duration, requires = "endpoints")]
+    /// For a fleet: a node that has held commits for this long resumes them, and the backup fails
+    #[arg(long, value_name = "DURATION", default_value = "500ms", value_parser = parse_duration)]
     hold_timeout: Duration,
     #[command(flatten)]
     fleet: FleetArguments,
 }
 
 pub async fn run_backup(
-    BackupArguments { backup_directory, json, check_all, hold_timeout, fleet }: BackupArguments,
+    BackupArguments { explicit_flags, backup_directory, json, check_all, hold_timeout, fleet }: BackupArguments,
 ) -> Result<()> {
     let kept_file_check = if check_all { KeptFileCheck::All } else { KeptFileCheck::default() };
     if fleet.is_fleet() {
-        raise_open_file_limit();
         let run_attempt = async |_, stores: Vec<AttemptStore>| {
             let store_ids = stores.iter().filter_map(|store| Some((&store.endpoint[..], store.store_id?)));
             back_up_fleet(
@@ -147,13 +147,9 @@ pub async fn run_backup(
             )
             .await
         };
-        return repeat_after_leader_change(
-            &fleet.list_endpoints()?,
-            &fleet.build_client_options()?,
-            run_attempt,
-        )
-        .await;
+        return repeat_after_leader_change(&fleet.list_stores()?, run_attempt).await;
     }
+    explicit_flags.refuse_flag("hold_timeout", "it needs --fleet or --endpoints")?;
     let connection = &fleet.connection;
     check_store_id(connection).await?;
     claim_linked_directories(&backup_directory)?;
@@ -175,8 +171,7 @@ pub async fn run_backup(
         )
         .await
     };
-    repeat_after_leader_change(&[&connection.endpoint], &connection.build_client_options()?, run_attempt)
-        .await
+    repeat_after_leader_change(&fleet.list_stores()?, run_attempt).await
 }
 
 async fn back_up_single_store(
@@ -248,7 +243,6 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let accepts_data_loss = arguments.accept_data_loss || *rehearsal;
     let options =
         RestoreOptions { fleet, data_directory, accepts_data_loss, is_rehearsal: *rehearsal, is_json: *json };
-    raise_open_file_limit();
     if let Some(plan_path) = &arguments.plan {
         arguments.explicit_flags.refuse_flag("backup_directory", "--plan restores from an archive")?;
         return restore_plan(plan_path, arguments.archive.as_deref(), options).await;

@@ -133,7 +133,7 @@ pub async fn run(Arguments { limit, lock_limit, json, fleet }: Arguments) -> any
         let is_truncated = results.list_responses().any(|(_, listing)| listing.is_truncated);
         report_truncation(is_truncated);
         let object = json.then(|| json!({ "is_truncated": is_truncated }));
-        return results.print_transactions(object, HEADER, |listing| {
+        return results.print_transactions(&fleet, object, HEADER, |listing| {
             listing.branches.iter().map(convert_branch).collect()
         });
     }

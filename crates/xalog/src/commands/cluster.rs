@@ -1,13 +1,14 @@
 use std::{
     env,
     io::{self, Write},
-    path::PathBuf,
+    path::{self, Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use serde_json::json;
+use xalog_fleet::{FleetStore, edit_fleet_file};
 use xalog_launcher::{
     cluster::{ClusterOptions, LocalCluster, LocalNode, group::GroupSize},
     command_line::{NodeArguments, register_stop_signals},
@@ -16,6 +17,8 @@ use xalog_launcher::{
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Start several nodes on this machine and stay up until Ctrl-C
+///
+/// It writes their fleet file, DIRECTORY/fleet.toml, in which node I is the store node-I.
 #[derive(Args)]
 pub struct Arguments {
     /// The number of node processes
@@ -53,7 +56,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             group_size: arguments.group_size,
             ..options
         })?;
-        print_nodes(&cluster, arguments.json)?;
+        let fleet_path = path::absolute(arguments.directory.join("fleet.toml"))?;
+        write_fleet_file(&cluster, arguments.group_size.voter_count, &fleet_path)?;
+        print_nodes(&cluster, &fleet_path, arguments.json)?;
         tokio::select! {
             () = stop_signal => cluster.stop(),
             result = report_exits(&mut cluster) => result,
@@ -61,16 +66,42 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
+/// An earlier run may have had other ports or stores.
+fn write_fleet_file(cluster: &LocalCluster, voter_count: usize, path: &Path) -> Result<()> {
+    let voter_sets =
+        cluster.nodes.chunks(1).chain(cluster.groups.iter().map(|group| &group.members[..voter_count]));
+    let create_store = |(index, voters): (usize, &[LocalNode])| {
+        let id = voters
+            .iter()
+            .find_map(LocalNode::read_store_id)
+            .with_context(|| format!("node {index} has no store ID"))?;
+        Ok(FleetStore {
+            name: format!("node-{index}"),
+            id: id.0,
+            addresses: voters.iter().map(LocalNode::get_endpoint).collect(),
+        })
+    };
+    let stores = voter_sets.enumerate().map(create_store).collect::<Result<Vec<_>>>()?;
+    Ok(edit_fleet_file(path, |editor| {
+        editor.remove_all_stores();
+        stores.iter().try_for_each(|store| editor.put_store(store))
+    })?)
+}
+
 fn describe_process(node: &LocalNode) -> String {
     let process_id = node.get_process_id().unwrap_or_default();
     format!("{}  process {process_id}  {:?}", node.get_endpoint(), node.data_directory)
 }
 
-fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
+fn print_nodes(cluster: &LocalCluster, fleet_path: &Path, is_json: bool) -> io::Result<()> {
     let (endpoints, process_ids) = (cluster.get_endpoints(), cluster.get_process_ids());
     let mut output = io::stdout();
     if is_json {
-        return writeln!(output, "{}", json!({ "endpoints": endpoints, "process_ids": process_ids }));
+        return writeln!(
+            output,
+            "{}",
+            json!({ "endpoints": endpoints, "process_ids": process_ids, "fleet_file": fleet_path.to_string_lossy() })
+        );
     }
     for (index, node) in cluster.nodes.iter().enumerate() {
         writeln!(output, "node {index:<3} {}", describe_process(node))?;
@@ -82,6 +113,7 @@ fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
             .iter()
             .try_for_each(|member| writeln!(output, "  member {}", describe_process(member)))?;
     }
+    writeln!(output, "fleet file: {fleet_path:?}")?;
     writeln!(output, "endpoints: {}", endpoints.join(","))
 }
 

@@ -136,7 +136,6 @@ impl DaemonArguments {
         serve: impl AsyncFnOnce(fn(SocketAddr), LocalBoxFuture<'static, ()>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         start_logging(self.log_level, self.log_format);
-        raise_open_file_limit();
         xalog_replication::grpc::start_runtimes();
         let runtime =
             xalog_server::create_runtime_builder().max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).build()?;
@@ -170,6 +169,6 @@ impl DaemonArguments {
 pub fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
+        eprintln!("warning: cannot raise the limit on open files: {error}");
     }
 }

@@ -95,7 +95,7 @@ async fn protect_marked_vote(
         Some(vote) if OneSyncTransaction::from_branch(xid, &vote.coordinator_context).is_some() => {
             Err(ExitStatus::Refused.with_message(format!(
                 "{xid} has voted in a one-sync transaction, which is committed only if all of its branches have. \
-                 `xalog resolve --watch --endpoints ...` decides it on every store; pass --accept-split-risk \
+                 `xalog resolve --watch --fleet FILE` decides it on every store; pass --accept-split-risk \
                  only if that cannot"
             )))
         }

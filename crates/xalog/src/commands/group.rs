@@ -1,4 +1,4 @@
-//! Changing the leader, the members and the format of a group.
+//! Changing the leader and the members of a group.
 
 use std::time::Duration;
 
@@ -6,19 +6,19 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish};
 use tokio::time::{Instant, sleep};
-use xalog_log::format::get_max_format;
 use xalog_replication::{
     ReplicationError,
     control::{MemberList, MemberPhase, MemberSummary, VotingRole},
     protocol::{ControlRequest, Replacement},
 };
 
+use super::fleet_file::AddressChange;
 use super::members::{
     FailureTimer, GroupEndpoint, NodeLink, find_leader, parse_member_address, require_one_address,
 };
 use crate::{arguments::ConnectionArguments, exit_status::ExitStatus, output::print_line};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The other members wait only one candidate delay for a successor that is starved of CPU time.
 const MAX_TRANSFER_ATTEMPT_COUNT: usize = 2;
 
@@ -42,7 +42,10 @@ async fn retry_while_unavailable<T>(
 
 /// Sends `request` to the leader, once a member of `--endpoint` knows one that answers. Returns the
 /// leader's address and its list of members.
-async fn call_leader(group: &GroupEndpoint<'_>, request: ControlRequest) -> Result<(String, MemberList)> {
+pub(super) async fn call_leader(
+    group: &GroupEndpoint<'_>,
+    request: ControlRequest,
+) -> Result<(String, MemberList)> {
     let connection = group.connection;
     let attempt = async || {
         let (address, list) = group.list_members().await?;
@@ -85,7 +88,7 @@ async fn transfer_leadership(group: &GroupEndpoint<'_>, address: Option<String>)
 
 /// Make another member the leader of its group
 ///
-/// --endpoint is any member. SIGTERM makes a leader do the same before it exits.
+/// --store is the group, or --endpoint is any member. SIGTERM makes a leader do the same before it exits.
 #[derive(Args)]
 pub struct TransferArguments {
     /// As `xalog members` prints it [default: a voter with the highest priority]
@@ -205,7 +208,7 @@ async fn change_members(
 
 /// Add a member to a group or a single node, and wait until it has caught up
 ///
-/// --endpoint is any member. The store keeps serving. Afterwards add a voter's address to every other voter's
+/// --store is the group, or --endpoint is any member. The store keeps serving. Afterwards add a voter's address to every other voter's
 /// --peer, for its next start: a disk from the time of a single node would otherwise serve alone.
 #[derive(Args)]
 pub struct AddArguments {
@@ -227,13 +230,15 @@ pub async fn run_add(AddArguments { address, learner, connection }: AddArguments
             "a voter and counts; give each voter all others in --peer before its next start",
         ),
     };
-    change_members(&GroupEndpoint::new(&connection), request, None, Some(&address)).await?;
+    let change = AddressChange::prepare(&connection, None, Some(&address))?;
+    let list = change_members(&GroupEndpoint::new(&connection), request, None, Some(&address)).await?;
+    change.record_in_fleet_file(&list)?;
     Ok(print_line(format_args!("{address} is {result}"))?)
 }
 
 /// Remove a member from a group
 ///
-/// --endpoint is any member. Afterwards stop the removed one, empty its directory, and take its address out of --peer.
+/// --store is the group, or --endpoint is any member. Afterwards stop the removed one, empty its directory, and take its address out of --peer.
 #[derive(Args)]
 pub struct RemoveArguments {
     /// As `xalog members` prints it; it may be down
@@ -286,11 +291,13 @@ pub async fn run_remove(
 ) -> Result<()> {
     let request = ControlRequest::RemoveMember(address.clone());
     let group = GroupEndpoint::new(&connection);
+    let change = AddressChange::prepare(&connection, Some(&address), None)?;
     let was_listed = match accept_split_brain_risk {
         true => force_removal(&group, &address).await?,
         false => is_listed(&group, &address).await?,
     };
     let list = change_members(&group, request, Some(&address), None).await?;
+    change.record_in_fleet_file(&list)?;
     if !was_listed {
         return Ok(print_line(format_args!("{}", describe_unlisted_address(&address, &list)))?);
     }
@@ -299,7 +306,7 @@ pub async fn run_remove(
 
 /// Replace a member of a group, and wait until the new one counts
 ///
-/// --endpoint is any member. The group keeps serving, and the old member counts until the new one
+/// --store is the group, or --endpoint is any member. The group keeps serving, and the old member counts until the new one
 /// has caught up. Afterwards stop the old member, and empty its directory. An empty directory at a
 /// member's own address needs no command.
 #[derive(Args)]
@@ -318,6 +325,7 @@ pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
     let ReplaceArguments { old_address, new_address, connection } = arguments;
     let replacement = Replacement { old_address: old_address.clone(), new_address: new_address.clone() };
     let group = GroupEndpoint::new(&connection);
+    let change = AddressChange::prepare(&connection, Some(&old_address), Some(&new_address))?;
     let was_listed = is_listed(&group, &old_address).await?;
     let list = change_members(
         &group,
@@ -337,6 +345,7 @@ pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
         }
         (false, _) => describe_unlisted_address(&old_address, &list),
     };
+    change.record_in_fleet_file(&list)?;
     Ok(print_line(format_args!("{new_address} is {new_state}; {old_state}"))?)
 }
 
@@ -357,45 +366,6 @@ pub async fn run_admit(AdmitArguments { connection, .. }: AdmitArguments) -> Res
     let address = require_one_address(&connection, "admit-member")?;
     NodeLink::connect_to(&connection, address)?.call(ControlRequest::ForceAdmission(())).await?;
     Ok(print_line(format_args!("admitted {}", connection.endpoint))?)
-}
-
-/// Raise a store's format to the newest one of its members' binaries, which ends the way back
-///
-/// --endpoint is any member, or a single node. Every member must run the new release. The store keeps serving.
-/// Afterwards the previous release refuses its directories and new backups. The command may be repeated.
-#[derive(Args)]
-pub struct FinalizeArguments {
-    #[command(flatten)]
-    connection: ConnectionArguments,
-}
-
-pub async fn run_finalize(FinalizeArguments { connection }: FinalizeArguments) -> Result<()> {
-    let (group, deadline) = (GroupEndpoint::new(&connection), Instant::now() + connection.timeout);
-    loop {
-        // A leader may fail before another member has learned of the request, so each poll repeats it.
-        let (_, list) = call_leader(&group, ControlRequest::FinalizeUpgrade(())).await?;
-        let format = list.members.iter().filter_map(|member| member.max_format).fold(0, u32::max);
-        match list.members.iter().find(|member| member.active_format != Some(format)) {
-            None if format < get_max_format() => {
-                return Err(ExitStatus::Refused.with_message(format!(
-                    "the members' binaries support only format {format}, and this one supports {}; upgrade the members first",
-                    get_max_format()
-                )));
-            }
-            None => {
-                return Ok(print_line(format_args!(
-                    "every member has format {format}, the newest that its binary supports"
-                ))?);
-            }
-            Some(MemberSummary { address, .. }) if Instant::now() >= deadline => {
-                let message = format!(
-                    "{address} does not have format {format} yet; see `xalog members`, and repeat this command"
-                );
-                return Err(ExitStatus::Retryable.with_message(message));
-            }
-            Some(_) => sleep(POLL_INTERVAL).await,
-        }
-    }
 }
 
 #[cfg(test)]

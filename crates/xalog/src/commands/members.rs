@@ -1,14 +1,11 @@
-//! Listing the members of a group, and what the commands that change them share.
+//! What the commands that list and change the members of a group share.
 
 use std::{collections::BTreeSet, sync::Mutex, time::Duration};
 
 use anyhow::{Context, Result};
-use clap::Args;
 use futures::{StreamExt, stream::FuturesUnordered};
-use serde_json::json;
 use tokio::time::{Instant, timeout};
 use xalog_client::{AdminClient, ClientOptions};
-use xalog_log::get_epoch_counter;
 use xalog_replication::{
     ReplicationError,
     control::{MemberList, MemberPhase},
@@ -16,11 +13,7 @@ use xalog_replication::{
     protocol::{ControlRequest, Link, Transport},
 };
 
-use crate::{
-    arguments::ConnectionArguments,
-    exit_status::ExitStatus,
-    output::{escape_bytes, print_line, print_table},
-};
+use crate::{arguments::ConnectionArguments, exit_status::ExitStatus};
 
 /// With a shorter timeout, the interval between two polls or two sessions would pass for a recovery.
 const MIN_RECOVERY_TIME: Duration = Duration::from_secs(1);
@@ -167,75 +160,6 @@ impl<'a> GroupEndpoint<'a> {
             ))
             .into()),
         }
-    }
-}
-
-/// List the members of a group, as its leader sees them
-///
-/// If no leader answers, it prints another member's view, and the exit status is 5.
-#[derive(Args)]
-pub struct ListArguments {
-    /// Print one JSON object for each member
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    connection: ConnectionArguments,
-}
-
-pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Result<()> {
-    let (source_address, MemberList { members, is_from_leader, .. }) =
-        GroupEndpoint::new(&connection).list_members().await?;
-    let (mut rows, mut notes) = (Vec::new(), Vec::new());
-    for member in members {
-        let (role, state) = (format!("{:?}", member.role()).to_lowercase(), member.phase().get_name());
-        let step_down =
-            member.last_step_down.map(|step_down| (get_epoch_counter(step_down.epoch), step_down.reason));
-        let (address, lag_record_count, error) = (member.address, member.lag_record_count, member.last_error);
-        if json {
-            print_line(json!({
-                "address": address,
-                "role": role,
-                "state": state,
-                "lag_records": lag_record_count,
-                "active_format": member.active_format,
-                "max_format": member.max_format,
-                "error": error,
-                "is_slow": member.health.map(|health| health.is_slow),
-                "delay_seconds": member.health.map(|health| health.sustained_delay.get_total().as_secs_f64()),
-                "last_step_down": step_down.as_ref().map(|(epoch, reason)| json!({"epoch": epoch, "reason": reason})),
-            }))?;
-        }
-        let slowness = member.health.and_then(|health| health.describe_slowness());
-        notes.extend(slowness.map(|slowness| format!("{address} is {slowness}")));
-        notes.extend(
-            step_down.map(|(epoch, reason)| format!("{address} stepped down in epoch {epoch}: {reason}")),
-        );
-        let [address, error] = [address, error.unwrap_or_default()].map(|text| escape_bytes(text.as_bytes()));
-        let [active_format, max_format] = [member.active_format, member.max_format]
-            .map(|format| format.map_or("-".into(), |format| format.to_string()));
-        rows.push([
-            address,
-            state.into(),
-            lag_record_count.to_string(),
-            role,
-            active_format,
-            max_format,
-            error,
-        ]);
-    }
-    if !json && !rows.is_empty() {
-        print_table(["MEMBER", "STATE", "LAG", "ROLE", "FORMAT", "MAX_FORMAT", "ERROR"], &rows)?;
-        // Standard output has only the table, which scripts may parse.
-        notes.iter().for_each(|note| eprintln!("{}", escape_bytes(note.as_bytes())));
-    }
-    match (is_from_leader, rows.is_empty()) {
-        (true, _) => Ok(()),
-        (false, true) => Err(ExitStatus::Unreachable.with_message(format!(
-            "{source_address} is starting or has not joined its group; ask another member"
-        ))),
-        (false, false) => Err(ExitStatus::Retryable.with_message(format!(
-            "no leader answers, so this is the view of {source_address}, which may be cut off"
-        ))),
     }
 }
 

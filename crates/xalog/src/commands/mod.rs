@@ -11,14 +11,18 @@ mod daemon;
 mod decisions;
 mod demo;
 mod dump;
+mod finalize_upgrade;
 mod fleet_backup;
+mod fleet_file;
 mod group;
 mod init;
 mod maintenance;
+mod member_list;
 mod members;
 mod recover;
 mod resolve;
 mod rows;
+mod safe_stop;
 mod salvage;
 mod serve;
 mod status;
@@ -34,6 +38,7 @@ use xalog_cli::block_on;
 pub enum Command {
     Init(init::Arguments),
     Serve(serve::Arguments),
+    RegisterStores(fleet_file::RegisterArguments),
     Status(status::Arguments),
     Get(rows::GetArguments),
     Put(rows::PutArguments),
@@ -63,13 +68,13 @@ pub enum Command {
     Clean(maintenance::CleanArguments),
     Resolve(resolve::Arguments),
     #[command(alias = "mirrors")]
-    Members(members::ListArguments),
+    Members(member_list::Arguments),
     AddMember(group::AddArguments),
     RemoveMember(group::RemoveArguments),
     TransferLeadership(group::TransferArguments),
     ReplaceMember(group::ReplaceArguments),
     AdmitMember(group::AdmitArguments),
-    FinalizeUpgrade(group::FinalizeArguments),
+    FinalizeUpgrade(finalize_upgrade::Arguments),
     Archive(archive::Arguments),
     PlanRestore(fleet_backup::PlanArguments),
     Backup(backup::BackupArguments),
@@ -87,9 +92,12 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
+        // A fleet's members take several connections each.
+        daemon::raise_open_file_limit();
         match self {
             Self::Init(arguments) => block_on(init::run(arguments)),
             Self::Serve(arguments) => serve::run(arguments),
+            Self::RegisterStores(arguments) => block_on(fleet_file::run_register(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Branches(arguments) => block_on(branches::run(arguments)),
             Self::Top(arguments) => block_on(top::run(arguments)),
@@ -108,13 +116,13 @@ impl Command {
             Self::Rollback(arguments) => block_on(decisions::run_rollback(arguments)),
             Self::Forget(arguments) => block_on(decisions::run_forget(arguments)),
             Self::Resolve(arguments) => resolve::run(arguments),
-            Self::Members(arguments) => block_on(members::run_list(arguments)),
+            Self::Members(arguments) => block_on(member_list::run(arguments)),
             Self::AddMember(arguments) => block_on(group::run_add(arguments)),
             Self::RemoveMember(arguments) => block_on(group::run_remove(arguments)),
             Self::TransferLeadership(arguments) => block_on(group::run_transfer(arguments)),
             Self::ReplaceMember(arguments) => block_on(group::run_replace(arguments)),
             Self::AdmitMember(arguments) => block_on(group::run_admit(arguments)),
-            Self::FinalizeUpgrade(arguments) => block_on(group::run_finalize(arguments)),
+            Self::FinalizeUpgrade(arguments) => block_on(finalize_upgrade::run(arguments)),
             Self::Archive(arguments) => archive::run(arguments),
             Self::PlanRestore(arguments) => block_on(fleet_backup::run_plan(arguments)),
             Self::Backup(arguments) => block_on(backup::run_backup(arguments)),

@@ -73,6 +73,7 @@ pub async fn run(Arguments { json, fleet }: Arguments) -> anyhow::Result<()> {
     if fleet.is_fleet() {
         let query = async |endpoint: &str, options| Client::new(endpoint, options)?.recover_all().await;
         return fleet.query_stores(query).await?.print_transactions(
+            &fleet,
             json.then(|| json!({})),
             HEADER,
             list_branches,

@@ -6,9 +6,12 @@ use std::{
 use clap::Args;
 use serde_json::{Value, json};
 use tracing::Level;
+use xalog_cli::store_selection::FleetFlag;
+use xalog_client::FleetFile;
 use xalog_coordinator::{
     Coordinator, CoordinatorId, CoordinatorOptions, Decision, OpenError, RecoveryReport, StoreKey,
-    UnreachableNode, resolver::watch_nodes,
+    UnreachableNode,
+    resolver::{watch_fleet, watch_nodes},
 };
 use xalog_proto::Xid;
 
@@ -36,11 +39,13 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_COORDINATOR_DIRECTORY", value_name = "DIRECTORY")]
     #[arg(required_unless_present = "watch")]
     directory: Option<PathBuf>,
-    /// Run until killed, and resolve every one-sync transaction that is in doubt for 1.5 s on --endpoints
-    #[arg(long, requires = "endpoints")]
+    /// Run until killed, and resolve every one-sync transaction that is in doubt for 1.5 s on --fleet or --endpoints
+    #[arg(long)]
     #[arg(conflicts_with_all = ["coordinator_id", "retire_store", "accept_data_loss", "repin_endpoints"])]
     watch: bool,
-    /// Every node that the coordinator has used, in any order [default: those in the log]
+    #[command(flatten)]
+    fleet_flag: FleetFlag,
+    /// Instead of --fleet: every node that the coordinator has used, in any order [default: those in the log]
     #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
     /// Longest wait for nodes that are down
@@ -74,12 +79,11 @@ fn convert_open_error(error: OpenError) -> anyhow::Error {
     }
 }
 
-async fn run_watcher(arguments: &Arguments) -> anyhow::Result<()> {
+async fn run_watcher(arguments: &Arguments, fleet_file: Option<&FleetFile>) -> anyhow::Result<()> {
     let (endpoints, is_json) = (split_endpoint_list::<String>(&arguments.endpoints), arguments.json);
-    if endpoints.is_empty() {
-        return Err(
-            ExitStatus::InvalidArgument.with_message("--endpoints is empty; --watch needs every node")
-        );
+    if endpoints.is_empty() && fleet_file.is_none() {
+        return Err(ExitStatus::InvalidArgument
+            .with_message("--endpoints is empty or missing; --watch needs it or --fleet, with every store"));
     }
     let options =
         CoordinatorOptions { tls_context: arguments.tls.start_reloading()?, ..CoordinatorOptions::default() };
@@ -94,17 +98,30 @@ async fn run_watcher(arguments: &Arguments) -> anyhow::Result<()> {
         };
         STANDARD_OUTPUT.queue_line((line + "\n").as_bytes());
     };
-    match watch_nodes(&endpoints, &options, &print_decision).await.map_err(convert_open_error)? {}
+    let result = match fleet_file {
+        Some(fleet_file) => watch_fleet(fleet_file, &options, &print_decision).await,
+        None => watch_nodes(&endpoints, &options, &print_decision).await,
+    };
+    match result.map_err(convert_open_error)? {}
 }
 
-async fn choose_endpoints(arguments: &Arguments, directory: &Path) -> anyhow::Result<Vec<String>> {
-    let listed_endpoints = split_endpoint_list(&arguments.endpoints);
+async fn choose_endpoints(
+    arguments: &Arguments,
+    directory: &Path,
+    fleet_file: Option<&FleetFile>,
+) -> anyhow::Result<Vec<String>> {
+    let listed_endpoints: Vec<String> = match fleet_file {
+        Some(fleet_file) => {
+            fleet_file.list_endpoints().iter().map(|store| store.get_endpoint().into()).collect()
+        }
+        None => split_endpoint_list(&arguments.endpoints),
+    };
     let logged_endpoints = Coordinator::list_logged_endpoints(directory, &arguments.retire_store).await;
     match logged_endpoints.map_err(convert_open_error)? {
         Some(logged_endpoints) if listed_endpoints.is_empty() => Ok(logged_endpoints),
         None if arguments.coordinator_id.is_none() || listed_endpoints.is_empty() => {
             Err(ExitStatus::NotFound.with_message(format!(
-                "{directory:?} has no decision log; if it is lost, pass --coordinator-id and --endpoints"
+                "{directory:?} has no decision log; if it is lost, pass --coordinator-id and --endpoints or --fleet"
             )))
         }
         _ => Ok(listed_endpoints),
@@ -201,10 +218,11 @@ fn print_report(coordinator_id: CoordinatorId, report: &RecoveryReport) -> std::
 
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let fleet_file = arguments.fleet_flag.open_file()?;
     let Some(directory) = arguments.directory.as_ref().filter(|_| !arguments.watch) else {
-        return run_watcher(&arguments).await;
+        return run_watcher(&arguments, fleet_file.as_ref()).await;
     };
-    let endpoints = choose_endpoints(&arguments, directory).await?;
+    let endpoints = choose_endpoints(&arguments, directory, fleet_file.as_ref()).await?;
     let mut options = CoordinatorOptions {
         tls_context: arguments.tls.start_reloading()?,
         coordinator_id: arguments.coordinator_id,
@@ -222,7 +240,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if options.coordinator_id.is_some() {
         Coordinator::create_compatible_log(directory).await.map_err(convert_open_error)?;
     }
-    let coordinator = Coordinator::open(directory, &endpoints, options).await.map_err(convert_open_error)?;
+    let coordinator = match &fleet_file {
+        Some(fleet_file) => Coordinator::open_fleet(directory, fleet_file, options).await,
+        None => Coordinator::open(directory, &endpoints, options).await,
+    };
+    let coordinator = coordinator.map_err(convert_open_error)?;
     let report = coordinator.recover(arguments.timeout).await;
     coordinator.close().await;
     if arguments.json {

@@ -1,3 +1,5 @@
+mod summary;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
@@ -5,19 +7,21 @@ use bytesize::ByteSize;
 use clap::Args;
 use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
+use xalog_cli::store_selection::SelectionFlags;
 use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address, split_endpoint};
 use xalog_log::format::MIN_ACTIVE_FORMAT;
 use xalog_proto::{NodeState, NodeStatus, RestorePhase};
 
-use super::{fleet_backup::check_restored_cuts, members::require_one_address};
+use super::{fleet_backup::check_restored_cuts, safe_stop::check_safe_to_stop};
 use crate::{
-    arguments::{ConnectionArguments, ExplicitFlags, parse_store_id, split_endpoint_list},
+    arguments::{ExplicitFlags, parse_store_id, split_endpoint_list},
     exit_status::{self, ExitStatus},
     output::{escape_bytes, format_duration_ms, print_line, print_table},
 };
 
-/// Show the state of one node or many
+/// Show the state of a fleet, or of some nodes
 ///
+/// A large fleet gets a summary, with the members that need attention.
 /// The exit status is 0 only if every node, or one member of each group, is serving, no two addresses
 /// serve the same store, and the stores of a restored fleet are from one cut. Those refuse votes and
 /// commits until this command has passed for all of them.
@@ -25,7 +29,7 @@ use crate::{
 pub struct Arguments {
     #[command(flatten)]
     explicit_flags: ExplicitFlags,
-    /// Several nodes, instead of --endpoint
+    /// Several nodes, instead of --fleet or --endpoint
     #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
     /// Let a restored fleet vote although this store is lost or not from its cut, which splits its transactions
@@ -34,14 +38,21 @@ pub struct Arguments {
     /// Exit with 0 only if the stores serve this cut, which `restore` prints, and have not voted since
     #[arg(long, value_name = "CUT", value_parser = parse_cut_name, conflicts_with = "safe_to_stop")]
     restored_cut: Option<String>,
-    /// Exit with 0 only if the group would keep serving without the one member at --endpoint
+    /// Exit with 0 only if the stores would keep serving without the members on --hosts, the one at --endpoint, or
+    /// else any one member of each store
     #[arg(long, conflicts_with_all = ["json", "waive_store"])]
     safe_to_stop: bool,
+    /// With --safe-to-stop: the machines that are to stop together
+    #[arg(long, value_name = "HOST[:PORT],...", value_delimiter = ',', requires_all = ["safe_to_stop", "fleet"])]
+    hosts: Vec<String>,
+    /// List every member of a large fleet
+    #[arg(long)]
+    all: bool,
     /// Print a JSON array with every metric of each node
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: ConnectionArguments,
+    selection: SelectionFlags,
 }
 
 /// The timeline of an accepted loss has an empty cut name, which an unset variable must not match.
@@ -84,7 +95,7 @@ pub fn format_json(endpoint: &str, status: &NodeStatus) -> Value {
 }
 
 /// What needs an operator's attention.
-fn list_notes(status: &NodeStatus) -> String {
+fn list_problems(status: &NodeStatus) -> Vec<String> {
     let get_value = |name| get_metric(status, name);
     let rebuilt_percent =
         100.0 * get_value("rebuild_completed_bytes") / get_value("rebuild_size_bytes").max(1.0);
@@ -109,16 +120,21 @@ fn list_notes(status: &NodeStatus) -> String {
     if status.state() == NodeState::Blocked {
         notes.insert(0, "requests wait for the disk or a recovered follower".into());
     }
-    let [active_format, max_format] = ["active_format", "max_format"].map(get_value);
-    if active_format > 0.0 && active_format < max_format {
-        notes.push(format!("format {active_format}, which `xalog finalize-upgrade` raises to {max_format}"));
-    }
-    notes.join("; ")
+    notes
+}
+
+fn describe_old_format(status: &NodeStatus) -> Option<String> {
+    let [active_format, max_format] = ["active_format", "max_format"].map(|name| get_metric(status, name));
+    (active_format > 0.0 && active_format < max_format)
+        .then(|| format!("format {active_format}, which `xalog finalize-upgrade` raises to {max_format}"))
 }
 
 fn format_row(endpoint: &str, result: &Result<NodeStatus, ClientError>) -> [String; 10] {
     let (state, notes) = match result {
-        Ok(status) => (format_node_state(status), list_notes(status)),
+        Ok(status) => (
+            format_node_state(status),
+            Vec::from_iter(list_problems(status).into_iter().chain(describe_old_format(status))).join("; "),
+        ),
         Err(error) => (format_error_state(error).into(), error.to_string()),
     };
     let status = result.as_ref().ok();
@@ -314,16 +330,6 @@ async fn query_members(
     Ok((addresses, results))
 }
 
-async fn check_safe_to_stop(connection: &ConnectionArguments) -> anyhow::Result<()> {
-    let address = require_one_address(connection, "--safe-to-stop")?;
-    let reason = connection.create_admin_client()?.fetch_stop_blocker().await?;
-    if !reason.is_empty() {
-        let reason = escape_bytes(reason.as_bytes());
-        return Err(ExitStatus::Retryable.with_message(format!("{address} is not safe to stop: {reason}")));
-    }
-    Ok(print_line(format_args!("{address} is safe to stop"))?)
-}
-
 fn get_served_store_id(status: &NodeStatus) -> Option<&[u8]> {
     status.point.as_ref().filter(|_| status.state() == NodeState::Serving).map(|point| &point.store_id[..])
 }
@@ -351,6 +357,15 @@ async fn query_leader(
     }
 }
 
+fn format_result_json(endpoint: &str, result: &Result<NodeStatus, ClientError>) -> Value {
+    match result {
+        Ok(status) => format_json(endpoint, status),
+        Err(error) => {
+            json!({ "endpoint": endpoint, "state": format_error_state(error), "error": error.to_string() })
+        }
+    }
+}
+
 fn print_statuses(
     endpoints: &[String],
     results: &[Result<NodeStatus, ClientError>],
@@ -358,10 +373,7 @@ fn print_statuses(
 ) -> anyhow::Result<()> {
     let nodes = endpoints.iter().map(|endpoint| endpoint.trim()).zip(results);
     if json {
-        print_line(Value::from_iter(nodes.map(|(endpoint, result)| match result {
-            Ok(status) => format_json(endpoint, status),
-            Err(error) => json!({ "endpoint": endpoint, "state": format_error_state(error), "error": error.to_string() }),
-        })))?;
+        print_line(Value::from_iter(nodes.map(|(endpoint, result)| format_result_json(endpoint, result))))?;
     } else {
         let header =
             ["ENDPOINT", "STATE", "STORE_ID", "ACTIVE", "IN_DOUBT", "OLDEST", "LOG", "LIVE", "FREE", "NOTES"];
@@ -409,26 +421,56 @@ async fn refresh_unconfirmed_statuses(
 }
 
 pub async fn run(
-    Arguments { explicit_flags, mut endpoints, waive_store, restored_cut, safe_to_stop, json, connection }: Arguments,
+    Arguments {
+        explicit_flags,
+        mut endpoints,
+        waive_store,
+        restored_cut,
+        safe_to_stop,
+        hosts,
+        all,
+        json,
+        selection,
+    }: Arguments,
 ) -> anyhow::Result<()> {
+    let selection = selection.select_stores(explicit_flags.contains("endpoints"))?;
+    let mut named_stores = selection.list_connections();
+    named_stores.retain(|store| store.fleet_endpoint.is_some() && !explicit_flags.contains("endpoint"));
     if safe_to_stop {
-        explicit_flags.refuse_flag("endpoints", "--safe-to-stop checks the one member at --endpoint")?;
-        return check_safe_to_stop(&connection).await;
+        explicit_flags
+            .refuse_flag("endpoints", "--safe-to-stop checks --fleet, or the one member at --endpoint")?;
+        if !hosts.is_empty() {
+            explicit_flags.refuse_flag("endpoint", "--hosts chooses the members")?;
+        }
+        return check_safe_to_stop(&selection, named_stores.is_empty(), &hosts).await;
     }
+    let connection = &selection.connection;
     endpoints = split_endpoint_list(&endpoints);
     if endpoints.is_empty() || (explicit_flags.contains("endpoint") && !explicit_flags.contains("endpoints"))
     {
         endpoints = connection.endpoint.split(',').map(String::from).collect();
     }
-    let options = connection.build_client_options()?;
-    let stores = try_join_all(endpoints.iter().map(|endpoint| query_members(endpoint, &options))).await?;
+    let mut options = connection.build_client_options()?;
+    let mut store_options = vec![options.clone(); endpoints.len()];
+    if !named_stores.is_empty() {
+        endpoints = named_stores.iter().map(|store| store.endpoint.clone()).collect();
+        store_options =
+            named_stores.iter().map(|store| store.build_client_options()).collect::<Result<_, _>>()?;
+        options.expected_store_id = None;
+    }
+    let queries =
+        endpoints.iter().zip(&store_options).map(|(endpoint, options)| query_members(endpoint, options));
+    let stores = try_join_all(queries).await?;
+    let member_counts = Vec::from_iter(stores.iter().map(|(addresses, _)| addresses.len()));
     let store_count = stores.len();
     let failures: Vec<ExitStatus> =
         stores.iter().filter_map(|(_, results)| find_store_exit_status(results)).collect();
     let leader_queries =
-        endpoints.iter().zip(&stores).map(async |(endpoint, (_, results))| match store_count {
-            1 => Ok(None),
-            _ => query_leader(endpoint.trim(), results, &options).await,
+        endpoints.iter().zip(&stores).zip(&store_options).map(async |((endpoint, (_, results)), options)| {
+            match store_count {
+                1 => Ok(None),
+                _ => query_leader(endpoint.trim(), results, options).await,
+            }
         });
     let leaders = join_all(leader_queries).await;
     let format_3_nodes = query_format_3_nodes(&stores, &options).await;
@@ -469,7 +511,15 @@ pub async fn run(
     }
     .await;
     refresh_unconfirmed_statuses(&endpoints, &mut results, &options).await;
-    print_statuses(&endpoints, &results, json)?;
+    if named_stores.is_empty() {
+        print_statuses(&endpoints, &results, json)?;
+    } else {
+        summary::print_fleet(
+            &summary::group_by_store(&named_stores, &member_counts, &endpoints, &results),
+            json,
+            all,
+        )?;
+    }
     // A store that does not serve yet must not get the advice for one that is lost.
     let advice = match check.as_ref().map_err(exit_status::find_exit_status) {
         Err(ExitStatus::DamagedStore) => return check,
@@ -479,10 +529,11 @@ pub async fn run(
         }
         _ => "",
     };
+    let unit = if named_stores.is_empty() { "nodes" } else { "stores" };
     match failures.iter().max_by_key(|&&status| status as u8) {
         Some(status) => {
             Err(status
-                .with_message(format!("not serving: {} of {store_count} nodes{advice}", failures.len())))
+                .with_message(format!("not serving: {} of {store_count} {unit}{advice}", failures.len())))
         }
         None => check.and(leaders.into_iter().try_for_each(|leader| leader.map(drop))),
     }

@@ -112,11 +112,8 @@ impl<'a> StorePoller<'a> {
 }
 
 pub async fn run(Arguments { limit, count, interval: period, json, fleet }: Arguments) -> Result<()> {
-    let (endpoints, options) = match fleet.is_fleet() {
-        true => (fleet.list_endpoints()?, fleet.build_client_options()?),
-        false => (vec![&*fleet.connection.endpoint], fleet.connection.build_client_options()?),
-    };
-    let pollers = endpoints.into_iter().map(|endpoint| StorePoller::new(endpoint, options.clone()));
+    let pollers =
+        fleet.list_stores()?.into_iter().map(|(endpoint, options)| StorePoller::new(endpoint, options));
     let mut pollers = pollers.collect::<Result<Vec<_>, _>>()?;
     let is_live = io::stdout().is_terminal() && !json && count.is_none();
     let (mut ticker, mut report_count) = (interval(period), 0);

@@ -16,7 +16,7 @@ use crate::{
 
 /// Show one transaction's branches on every store, and the decision that they support
 ///
-/// Changes nothing. --endpoints must list every store that the transaction may have used.
+/// Changes nothing. --fleet or --endpoints must list every store that the transaction may have used.
 #[derive(Args)]
 pub struct Arguments {
     /// Any branch's XID, as xalog, Narayana's log or PostgreSQL's pg_prepared_xacts.gid shows it

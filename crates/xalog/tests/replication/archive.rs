@@ -2,6 +2,7 @@
 
 mod fixture;
 mod fleet;
+mod fleet_file;
 mod load;
 mod ownership;
 mod progress;

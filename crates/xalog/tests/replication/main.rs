@@ -4,6 +4,7 @@ mod archive;
 mod bookings;
 mod change_feed;
 mod conversion;
+mod fleet_file;
 mod followers;
 mod lost_segment;
 mod membership;

@@ -54,14 +54,14 @@ async fn find_store(
 /// Calls `run_attempt`, and again if it fails while one of `endpoints` gets a new leader. Its arguments are the
 /// attempt's index and `endpoints`, which have the addresses of all members from the second attempt on.
 pub async fn repeat_after_leader_change(
-    endpoints: &[&str],
-    options: &ClientOptions,
+    endpoints: &[(&str, ClientOptions)],
     run_attempt: impl AsyncFn(usize, Vec<AttemptStore>) -> Result<()>,
 ) -> Result<()> {
-    let mut stores = join_all(endpoints.iter().map(|endpoint| find_store(endpoint, options, None))).await;
+    let mut stores =
+        join_all(endpoints.iter().map(|(endpoint, options)| find_store(endpoint, options, None))).await;
     let mut attempt_index = 0;
     loop {
-        let choose_endpoint = |(endpoint, store): (&&str, &Option<KnownStore>)| match store {
+        let choose_endpoint = |((endpoint, _), store): (&(&str, _), &Option<KnownStore>)| match store {
             Some(store) if attempt_index > 0 => AttemptStore {
                 endpoint: store.endpoint.clone(),
                 store_id: store.point.store_id[..].try_into().ok(),
@@ -79,7 +79,7 @@ pub async fn repeat_after_leader_change(
         ) {
             return Err(error);
         }
-        let check_store = async |(endpoint, store): (&&str, &mut Option<KnownStore>)| {
+        let check_store = async |((endpoint, options), store): (&(&str, _), &mut Option<KnownStore>)| {
             let store = store.as_mut()?;
             let current_store = find_store(endpoint, options, Some(store)).await?;
             let has_changed = current_store.point.incarnation != store.point.incarnation;

@@ -40,9 +40,9 @@ async fn identify_stores<'a>(
     fleet: &'a FleetArguments,
     expected_ids: &BTreeMap<&str, [u8; 16]>,
 ) -> Result<Vec<SourceStore<'a>>> {
-    let identify_store = async |endpoint: &str, options| {
-        let options =
-            ClientOptions { expected_store_id: expected_ids.get(endpoint).map(Vec::from), ..options };
+    let identify_store = async |endpoint: &str, options: ClientOptions| {
+        let expected_store_id = expected_ids.get(endpoint).map(Vec::from).or(options.expected_store_id);
+        let options = ClientOptions { expected_store_id, ..options };
         let leader_address = find_leader_address(endpoint, &options).await?;
         let response = Client::new(&leader_address, options)?.get_store_info(Default::default()).await?;
         Ok((leader_address, response))

@@ -26,10 +26,7 @@ use super::{
 };
 use crate::{
     arguments::parse_store_id,
-    commands::{
-        archive::{describe_gap, format_unix_time, verify_objects},
-        daemon::raise_open_file_limit,
-    },
+    commands::archive::{describe_gap, format_unix_time, verify_objects},
     exit_status::ExitStatus,
     output::{escape_bytes, print_line, print_table},
     private_files::replace_private_file,
@@ -290,7 +287,6 @@ pub async fn run_plan(arguments: PlanArguments) -> Result<()> {
 async fn write_plan(
     PlanArguments { archive: url, until, staging_directory, waive_store, plan }: PlanArguments,
 ) -> Result<()> {
-    raise_open_file_limit();
     let archive = open_archive(&url).await?;
     let point = find_point(&archive, until).await?;
     let bar = ProgressBar::no_length()

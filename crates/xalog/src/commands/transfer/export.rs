@@ -102,13 +102,8 @@ impl Progress {
 
 /// Does not retry, so that a wrong address is reported at once.
 async fn connect_stores(transfer: &TransferArguments<FleetArguments>) -> Result<Stores<Vec<Client>>> {
-    let fleet = &transfer.connection;
-    let (endpoints, options) = match fleet.is_fleet() {
-        true => (fleet.list_endpoints()?, fleet.build_client_options()?),
-        false => (vec![&fleet.connection.endpoint[..]], fleet.connection.build_client_options()?),
-    };
     let mut stores = Stores::new();
-    for endpoint in endpoints {
+    for (endpoint, options) in transfer.connection.list_stores()? {
         let response =
             Client::new(endpoint, options.clone())?.get_store_info(GetStoreInfoRequest::default()).await?;
         let store_id = response.point.unwrap_or_default().store_id;

@@ -38,6 +38,12 @@
       <artifactId>guava</artifactId>
       <version>33.6.0-android</version>
     </dependency>
+    <!-- It has its own copy of ANTLR, so it does not conflict with Hibernate's. -->
+    <dependency>
+      <groupId>org.tomlj</groupId>
+      <artifactId>tomlj</artifactId>
+      <version>2.2.0</version>
+    </dependency>
     <dependency>
       <groupId>io.xalog</groupId>
       <artifactId>xalog-decision-log</artifactId>

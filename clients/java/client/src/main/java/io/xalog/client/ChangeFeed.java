@@ -14,6 +14,7 @@ import io.xalog.v1.SubscribeRequest;
 import io.xalog.v1.SubscribeResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -42,7 +43,8 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
     private final Store store;
     private final StoreConnection connection;
     private final ChannelFactory channelFactory;
-    private final List<String> configuredAddresses;
+    /** Changed in place, because failures shares it. */
+    private final List<String> configuredAddresses = new ArrayList<>();
     /** Its position follows commits. */
     private final SubscribeRequest.Builder request = SubscribeRequest.newBuilder();
     private final Queue<CommittedBranch> commits = new ArrayDeque<>();
@@ -67,10 +69,10 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
         this.store = store;
         this.connection = connection;
         this.channelFactory = channelFactory;
-        configuredAddresses = List.copyOf(new MemberSet(store.getEndpoint()).listAddresses(ByteString.EMPTY));
+        reloadAddresses();
         address = configuredAddresses.get(0);
         request.setPosition(position == null ? "" : position).setKeyPrefix(ByteString.copyFrom(keyPrefix))
-                .setPrefersLeader(configuredAddresses.size() > 1).setAcceptsFragments(true);
+                .setAcceptsFragments(true);
         resetFailures();
         receiveResponse();
     }
@@ -206,6 +208,13 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
         }
     }
 
+    /** A fleet file may have changed them. */
+    private void reloadAddresses() {
+        configuredAddresses.clear();
+        configuredAddresses.addAll(connection.getOpener().getMembers().getConfiguredAddresses());
+        request.setPrefersLeader(configuredAddresses.size() > 1);
+    }
+
     private String findNextAddress() {
         NavigableSet<String> addresses = new TreeSet<>(configuredAddresses);
         addresses.addAll(reportedAddresses);
@@ -233,6 +242,7 @@ public final class ChangeFeed implements Iterator<CommittedBranch>, AutoCloseabl
                 endSubscription();
                 failures.recordFailure(address, failure);
                 recordMembers(failure.getError().getMembers().getVoterAddressesList());
+                reloadAddresses();
                 address = findNextAddress();
                 failureNanos = failureNanos == null ? System.nanoTime() : failureNanos;
                 failureDuration = Duration.ofNanos(System.nanoTime() - failureNanos);

@@ -5,6 +5,7 @@ import io.xalog.client.internal.branch.Branch;
 import io.xalog.client.internal.branch.BranchTable;
 import io.xalog.client.internal.commit.OneSyncCommit;
 import java.util.List;
+import java.util.function.Consumer;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 
@@ -13,7 +14,13 @@ public final class FleetResources {
     private FleetResources() {
     }
 
-    /** The clients of the resource's fleet. Empty for any other resource. */
+    /** Passes the fleet's present clients to acceptPresent, and each later one to acceptLater before any use of it. */
+    public static void observeClients(
+            XalogFleet fleet, Consumer<List<XalogClient>> acceptPresent, Consumer<XalogClient> acceptLater) {
+        fleet.observeClients(acceptPresent, acceptLater);
+    }
+
+    /** The clients with which the resource's fleet was created. Empty for any other resource. */
     public static List<XalogClient> listFleetClients(XAResource resource) {
         return resource instanceof FleetXaResource fleetResource
                 ? listClients(fleetResource.listFleetStores()) : List.of();

@@ -1,6 +1,5 @@
 package io.xalog.client;
 
-import io.xalog.client.internal.commit.FleetCoordinator;
 import javax.transaction.xa.XAResource;
 
 /**
@@ -8,17 +7,22 @@ import javax.transaction.xa.XAResource;
  * holds no connection and needs no closing. It serves one transaction at a time and may be reused for the next.
  */
 public final class FleetSession {
-    private final FleetCoordinator fleet;
+    private final XalogFleet fleet;
     private final FleetXaResource resource;
 
-    FleetSession(FleetCoordinator fleet) {
+    FleetSession(XalogFleet fleet) {
         this.fleet = fleet;
-        resource = new FleetXaResource(fleet);
+        resource = new FleetXaResource(fleet.getCoordinator());
     }
 
     /** The resource to pass to {@code Transaction.enlistResource}, once for each transaction. */
     public XAResource getXAResource() {
         return resource;
+    }
+
+    /** {@link #getSession(XalogClient)} for the fleet file's store with this name. */
+    public XalogSession getSession(String storeName) {
+        return getSession(fleet.getClient(storeName));
     }
 
     /**
@@ -27,7 +31,7 @@ public final class FleetSession {
      * @throws IllegalArgumentException if client is not one of the fleet's
      */
     public XalogSession getSession(XalogClient client) {
-        fleet.checkMembership(client.getStore());
+        fleet.getCoordinator().checkMembership(client.getStore());
         return new XalogSession(resource, () -> resource.getCurrentBranch().getStoreBranch(client.getStore()));
     }
 }

@@ -44,7 +44,7 @@ final class FleetXaResource extends AbstractXaResource<FleetBranch> implements S
 
     /** Empty in a manager's recovery. */
     List<Store> listFleetStores() {
-        return fleet == null ? List.of() : fleet.getStores();
+        return fleet == null ? List.of() : fleet.getInitialStores();
     }
 
     /** The stores on which this resource has prepared any branch. */

@@ -137,6 +137,10 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         return stub.read(operations.get());
     }
 
+    void setAddresses(List<String> addresses) {
+        connection.getOpener().getMembers().setConfiguredAddresses(addresses);
+    }
+
     Store getStore() {
         return store;
     }

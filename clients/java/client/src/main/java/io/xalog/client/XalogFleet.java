@@ -1,9 +1,13 @@
 package io.xalog.client;
 
+import io.xalog.client.internal.Store;
 import io.xalog.client.internal.commit.FleetCoordinator;
 import io.xalog.client.internal.commit.OneSyncCommit;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import javax.transaction.xa.Xid;
 
 /**
@@ -14,7 +18,8 @@ import javax.transaction.xa.Xid;
  * the same for the others. Beside another resource, the manager's log decides, as usual.
  */
 public final class XalogFleet implements AutoCloseable {
-    private final List<XalogClient> clients;
+    /** Null unless the fleet is from a file. */
+    private final NamedClients namedClients;
     private final FleetCoordinator coordinator;
 
     /** See {@link #XalogFleet(Collection)}. */
@@ -28,18 +33,90 @@ public final class XalogFleet implements AutoCloseable {
      * @throws IllegalArgumentException unless there is at least one client, and each is of another store
      */
     public XalogFleet(Collection<XalogClient> clients) {
-        this.clients = List.copyOf(clients);
-        coordinator = new FleetCoordinator(this.clients.stream().map(XalogClient::getStore).toList());
+        this(clients, null);
+    }
+
+    private XalogFleet(Collection<XalogClient> clients, NamedClients namedClients) {
+        this.namedClients = namedClients;
+        coordinator = new FleetCoordinator(clients.stream().map(XalogClient::getStore).toList());
         coordinator.startScans();
+    }
+
+    /** {@link #fromFile(Path)} for the path in the environment variable XALOG_FLEET. */
+    public static XalogFleet fromEnvironment() {
+        String path = System.getenv("XALOG_FLEET");
+        if (path == null || path.isEmpty()) {
+            throw new IllegalArgumentException("XALOG_FLEET is unset or empty; expected the path of a fleet file");
+        }
+        return fromFile(Path.of(path));
+    }
+
+    /** {@link #fromFile(Path, BiConsumer)} with the clients' default settings. */
+    public static XalogFleet fromFile(Path path) {
+        return fromFile(path, (name, builder) -> { });
+    }
+
+    /**
+     * Creates a client for each store of a fleet file. The file's later stores and addresses take effect within a
+     * second. An invalid version of it changes nothing, and is logged.
+     *
+     * @param configurer gets each store's name and builder, for TLS and timeouts, and may run on another thread
+     * @throws IllegalArgumentException if the file is unreadable or invalid; the message names the line
+     */
+    public static XalogFleet fromFile(Path path, BiConsumer<String, XalogClient.Builder> configurer) {
+        NamedClients clients = new NamedClients(path, configurer);
+        XalogFleet fleet = new XalogFleet(clients.getClients().values(), clients);
+        clients.observeClients(present -> { }, client -> fleet.coordinator.addStore(client.getStore()));
+        clients.startPolling();
+        return fleet;
     }
 
     /** Creates a session for transactions that a transaction manager drives. Makes no request. */
     public FleetSession createSession() {
-        return new FleetSession(coordinator);
+        return new FleetSession(this);
     }
 
+    /** The present clients, in the order in which the fleet got them. */
     public List<XalogClient> getClients() {
-        return clients;
+        return coordinator.getStores().stream().map(Store::getClient).toList();
+    }
+
+    /**
+     * The client of the fleet file's store with this name.
+     *
+     * @throws IllegalArgumentException if the file has no such store
+     */
+    public XalogClient getClient(String name) {
+        return getNamedClients().getClient(name);
+    }
+
+    /** The names of the fleet file's present stores. */
+    public List<String> listStoreNames() {
+        return List.copyOf(getNamedClients().getClients().keySet());
+    }
+
+    /**
+     * Applies the fleet file now.
+     *
+     * @throws IllegalArgumentException if it is unreadable or invalid, which changes nothing
+     */
+    public void reload() {
+        getNamedClients().reload();
+    }
+
+    private NamedClients getNamedClients() {
+        if (namedClients == null) {
+            throw new IllegalStateException("this fleet has no file, so its stores have no names; use fromFile");
+        }
+        return namedClients;
+    }
+
+    void observeClients(Consumer<List<XalogClient>> acceptPresent, Consumer<XalogClient> acceptLater) {
+        if (namedClients == null) {
+            acceptPresent.accept(getClients());
+        } else {
+            namedClients.observeClients(acceptPresent, acceptLater);
+        }
     }
 
     /**
@@ -54,11 +131,21 @@ public final class XalogFleet implements AutoCloseable {
 
     /**
      * Rolls back every commit that starts from now on, and waits for up to the request timeout until the running ones
-     * have reached all their stores. Call it before closing the clients, which it leaves open.
+     * have reached all their stores. It then closes the clients of a fleet file. It leaves any others open,
+     * so call it before closing those.
      */
     @Override
     public void close() {
-        coordinator.close();
+        if (namedClients == null) {
+            coordinator.close();
+            return;
+        }
+        namedClients.stopReloading();
+        try {
+            coordinator.close();
+        } finally {
+            namedClients.close();
+        }
     }
 
     @Override

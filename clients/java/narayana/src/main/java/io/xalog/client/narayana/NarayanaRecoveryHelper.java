@@ -5,7 +5,9 @@ import com.arjuna.ats.arjuna.common.recoveryPropertyManager;
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import com.arjuna.ats.internal.jta.recovery.arjunacore.XARecoveryModule;
 import com.arjuna.ats.jta.recovery.XAResourceRecoveryHelper;
+import io.xalog.client.FleetResources;
 import io.xalog.client.XalogClient;
+import io.xalog.client.XalogFleet;
 import io.xalog.client.log.DecisionLog;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +79,20 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
             thread.setDaemon(true);
             thread.start();
             firstScanEnd = scanEnd;
+        }
+    }
+
+    /** {@link #registerClients} for the fleet's clients, and for each that its file gains, before its first branch. */
+    public static void registerFleet(XalogFleet fleet) {
+        FleetResources.observeClients(fleet, clients -> registerClients(clients.toArray(new XalogClient[0])),
+                NarayanaRecoveryHelper::registerLaterClient);
+    }
+
+    /** Starts no scan with a shortened backoff, because this JVM has transactions by now. */
+    private static void registerLaterClient(XalogClient client) {
+        NarayanaRecoveryHelper helper = new NarayanaRecoveryHelper(client);
+        if (!DecisionLog.isDisklessJvm()) {
+            findRecoveryModule(RecoveryManager.manager()).addXAResourceRecoveryHelper(helper);
         }
     }
 

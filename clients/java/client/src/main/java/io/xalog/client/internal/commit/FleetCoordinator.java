@@ -1,15 +1,18 @@
 package io.xalog.client.internal.commit;
 
+import com.google.common.collect.Comparators;
 import io.xalog.client.internal.DaemonThreads;
 import io.xalog.client.internal.Store;
 import io.xalog.client.internal.recovery.OneSyncResolver;
 import io.xalog.client.internal.transport.MultiplexStream;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,10 +30,13 @@ public class FleetCoordinator {
     /** Unreleased outcomes only take space until the node's watermark passes them. */
     private static final long LAST_RELEASE_TIMEOUT_MILLIS = 2000;
 
-    private final List<Store> stores;
-    private final Set<Store> storeSet;
-    private final Duration branchTimeout;
-    private final Duration requestTimeout;
+    private final List<Store> initialStores;
+    /** Only grows. The resolver and the series' ownership read it too. */
+    private final List<Store> stores = new CopyOnWriteArrayList<>();
+    private final Set<Store> storeSet = ConcurrentHashMap.newKeySet();
+    private volatile Duration branchTimeout = Duration.ZERO;
+    private volatile Duration requestTimeout = Duration.ZERO;
+    private volatile boolean usesDeferredLocking;
     private final TransactionIds transactionIds = new TransactionIds(System::currentTimeMillis);
     private final OutcomeReleaser releaser = new OutcomeReleaser();
     private final SeriesOwnership seriesOwnership;
@@ -47,13 +53,9 @@ public class FleetCoordinator {
     private volatile boolean isClosed;
 
     public FleetCoordinator(List<Store> stores) {
-        this.stores = List.copyOf(stores);
-        checkStores(this.stores);
-        storeSet = Set.copyOf(stores);
-        branchTimeout =
-                stores.stream().map(Store::getBranchTimeout).max(Comparator.naturalOrder()).orElseThrow();
-        requestTimeout = stores.stream().map(store -> store.getStub().getRequestTimeout())
-                .max(Comparator.naturalOrder()).orElseThrow();
+        initialStores = List.copyOf(stores);
+        checkStores(initialStores);
+        initialStores.forEach(this::addStore);
         seriesOwnership = new SeriesOwnership(this.stores, transactionIds);
         resolver = new OneSyncResolver(this.stores);
         scanThread = DaemonThreads.createThread(
@@ -80,8 +82,21 @@ public class FleetCoordinator {
         }
     }
 
+    /** The resolver has store before any session may use it. Calls must not overlap. */
+    public void addStore(Store store) {
+        branchTimeout = Comparators.max(branchTimeout, store.getBranchTimeout());
+        requestTimeout = Comparators.max(requestTimeout, store.getStub().getRequestTimeout());
+        usesDeferredLocking |= store.usesDeferredLocking();
+        stores.add(store);
+        storeSet.add(store);
+    }
+
+    public List<Store> getInitialStores() {
+        return initialStores;
+    }
+
     public List<Store> getStores() {
-        return stores;
+        return Collections.unmodifiableList(stores);
     }
 
     /** Refuses further commits, and waits for up to the request timeout for the running ones. */

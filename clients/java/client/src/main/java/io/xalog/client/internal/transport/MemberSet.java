@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 
 /** The addresses at which a store's leader may be. */
 public final class MemberSet {
-    /** Never dropped, because the addresses that members report may be unreachable from here. */
-    private final List<String> configuredAddresses;
+    /** Only a fleet file replaces them, because the addresses that members report may be unreachable from here. */
+    private volatile List<String> configuredAddresses;
     private List<String> reportedAddresses = List.of();
     /** The address at which the latest search has found the leader, unless that is configured. */
     private List<String> learnedLeader = List.of();
@@ -38,8 +38,13 @@ public final class MemberSet {
         return configuredAddresses.get(0);
     }
 
-    List<String> getConfiguredAddresses() {
+    public List<String> getConfiguredAddresses() {
         return configuredAddresses;
+    }
+
+    /** Requires a pinned store ID, because the search for an unknown store counts these addresses. */
+    public synchronized void setConfiguredAddresses(List<String> addresses) {
+        configuredAddresses = addresses;
     }
 
     /** Omits the hints that are known to be for another store than storeId, unless that is empty. */

@@ -190,6 +190,7 @@ public class StoreConnection {
     }
 
     private Error addEndpoint(Error error) {
-        return error.toBuilder().setMessage("node " + endpoint + ": " + error.getMessage()).build();
+        String addresses = String.join("+", members.getConfiguredAddresses());
+        return error.toBuilder().setMessage("node " + addresses + ": " + error.getMessage()).build();
     }
 }

@@ -170,7 +170,8 @@ public abstract class ManagerAdapter {
         if (adapter != null && !adapter.registeredStores.contains(store)) {
             throw new IllegalStateException(store + " is not registered with the transaction manager, so it would"
                     + " accept an old disk and its branches would not be recovered; pass this object to"
-                    + " NarayanaRecoveryHelper.registerClients or to an AtomikosResource");
+                    + " NarayanaRecoveryHelper.registerClients or to an AtomikosResource. For a store that a fleet file"
+                    + " has gained, Narayana needs registerFleet, and Atomikos needs a restart");
         }
     }
 

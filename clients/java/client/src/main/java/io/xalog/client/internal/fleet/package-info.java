@@ -1,0 +1,2 @@
+/** Reads the fleet file. Not part of the API. */
+package io.xalog.client.internal.fleet;

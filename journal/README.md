@@ -67,6 +67,7 @@ An option marked † was rejected by argument, and not built.
 | [Import formats](import-formats.md) | Resume by row count; one explicit type for numbers | A byte offset; inferring each row's type† |
 | [The rolling upgrade](upgrade.md) | Store by store; every wrong order is refused with its cause | Messages with their own version† |
 | [Timelines](timelines.md) | Ancestry orders restores | Clocks |
+| [The fleet file](fleet-file.md) | Strict TOML, polled; a reload only adds | A version key†; a registry store†; file notifications† |
 | [Names and certificates](names.md) | Lookups outlive connection attempts | Longer timeouts†; a resolver library† |
 
 ## The node's request path

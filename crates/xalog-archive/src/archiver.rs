@@ -332,7 +332,7 @@ impl Archiver<'_> {
                 let error =
                     ArchiveError::Store("add it, or pass --retire-store if it is gone for good".into());
                 self.report_error(
-                    format!("the archived store {store_id} is not in --fleet or --endpoints"),
+                    format!("the archived store {store_id} is not in --endpoints or --fleet"),
                     &error,
                 );
             }

@@ -238,7 +238,8 @@ pub struct RestoreArguments {
     fleet: FleetRestoreArguments,
 }
 
-pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
+pub async fn run_restore(mut arguments: RestoreArguments) -> Result<()> {
+    arguments.fleet.resolve_store_name()?;
     let RestoreArguments { backup_directory, data_directory, rehearsal, json, fleet, .. } = &arguments;
     let accepts_data_loss = arguments.accept_data_loss || *rehearsal;
     let options =

@@ -10,6 +10,7 @@ use xalog_archive::is_commit_implied;
 use xalog_backup::{RestoreProgress, StoreCut, derive_rehearsal_id, restore_cut};
 use xalog_coordinator::{Decision, build_decision_request};
 use xalog_engine::Environment;
+use xalog_fleet::FleetFile;
 use xalog_proto::Xid;
 
 use super::directory::{FleetDirectory, FleetManifest, InDoubtTransaction, StoreEntry};
@@ -27,7 +28,14 @@ const CONCURRENT_STORE_COUNT: usize = 8;
 #[derive(Args)]
 #[command(next_help_heading = "Fleet backup or plan")]
 pub struct FleetRestoreArguments {
-    /// Restore only this store, into --data-directory itself [default: each into DIRECTORY/STORE_ID]
+    /// With --store: the fleet file
+    #[arg(long = "fleet", env = "XALOG_FLEET", value_name = "FILE")]
+    fleet_path: Option<PathBuf>,
+    /// Restore only the fleet file's store with this name, into --data-directory itself [default: each into
+    /// DIRECTORY/STORE_ID]
+    #[arg(long, value_name = "NAME", requires = "fleet_path", conflicts_with = "store_id")]
+    store: Option<String>,
+    /// Likewise, by its ID
     #[arg(long, value_name = "HEX", value_parser = parse_store_id)]
     store_id: Option<[u8; 16]>,
     /// Commit this transaction, which the backup or plan does not decide. Pass the same flags for every store
@@ -53,6 +61,14 @@ pub struct RestoreOptions<'a> {
 }
 
 impl FleetRestoreArguments {
+    /// A lost site's fleet file may be missing, so only `--store` reads it.
+    pub fn resolve_store_name(&mut self) -> Result<()> {
+        if let Some((name, path)) = self.store.as_ref().zip(self.fleet_path.as_ref()) {
+            self.store_id = Some(FleetFile::open(path)?.get_endpoint(name)?.get_store().id);
+        }
+        Ok(())
+    }
+
     pub fn has_flags(&self) -> bool {
         self.store_id.is_some()
             || !self.commit.is_empty()

@@ -6,7 +6,10 @@ use xalog_client::operation::put;
 use xalog_coordinator::{Branch, Coordinator};
 
 use super::fixture::*;
-use crate::support::{group::TestGroup, *};
+use crate::{
+    fleet_file::TestFleet,
+    support::{group::TestGroup, *},
+};
 
 struct Procedure<'a> {
     /// The section's blocks, after the one that sets its variables.
@@ -56,13 +59,15 @@ async fn bad_writes_are_undone_from_a_side_copy_while_production_keeps_later_wri
     try_put(&client, "booking/1", "later").await.unwrap();
     archive.wait_for_restore_point().await;
 
+    let fleet = TestFleet::create();
+    fleet.register_store("customers", &group.get_endpoint());
     let mut procedure = Procedure::load("Undoing bad writes", &archive);
     procedure.variables.extend([
         ("UNTIL", time),
         ("PREFIX", "customer/".into()),
         ("COPY", spare_node.process.get_endpoint()),
-        ("STORE", group.get_endpoint()),
-        ("STORE_ID", group.members[0].read_store_id().unwrap().to_string()),
+        ("STORE", "customers".into()),
+        ("XALOG_FLEET", fleet.get_path("fleet.toml").display().to_string()),
     ]);
     procedure.run_next_block();
     // An operator's certificate cannot serve the copy, so step 2 must not read these files.
@@ -71,7 +76,9 @@ async fn bad_writes_are_undone_from_a_side_copy_while_production_keeps_later_wri
     procedure.run_block(&format!("{tls_variables}\n{block}"));
     let plan: serde_json::Value =
         serde_json::from_slice(&std::fs::read(procedure.directory.join("plan.json")).unwrap()).unwrap();
-    let position = plan["archive"]["feed_positions"][&procedure.variables["STORE_ID"]].as_str().unwrap();
+    let position = plan["archive"]["feed_positions"][group.members[0].read_store_id().unwrap().to_string()]
+        .as_str()
+        .unwrap();
     let changes = group.run_command(0, &["changes", "--from", position, "--limit=2"]).assert_success();
     let changes = Vec::from_iter(changes.lines().map(|line| line.split_once("\tput\t").unwrap().1));
     assert_eq!(changes, ["customer/1\tbad", "booking/1\tlater"]);
@@ -105,18 +112,20 @@ async fn a_fleet_is_replaced_and_its_coordinator_and_archiver_continue() {
     commit_booking("discarded").await;
     let discarded_time_ms = archive.wait_for_restore_point().await.round.unix_time_ms;
 
+    let (fleet, names) = (TestFleet::create(), ["inventory", "billing"]);
+    names.iter().zip(&endpoints).for_each(|(name, endpoint)| fleet.register_store(name, endpoint));
     let mut procedure = Procedure::load("Restoring the fleet to a time", &archive);
     procedure.variables.extend([
         ("UNTIL", time),
-        ("FLEET", endpoints.join(",")),
+        ("XALOG_FLEET", fleet.get_path("fleet.toml").display().to_string()),
         ("STORE_IDS", store_ids.map(|store_id| store_id.to_string()).join(",")),
         ("COORDINATOR_DIRECTORY", coordinator_directory.display().to_string()),
     ]);
     procedure.run_next_block();
     let restore_block = procedure.blocks.next().unwrap();
-    for (group, store_id) in groups.iter_mut().zip(store_ids) {
+    for (group, name) in groups.iter_mut().zip(names) {
         (0..3).for_each(|index| group.lose_disk(index));
-        procedure.variables.insert("STORE_ID", store_id.to_string());
+        procedure.variables.insert("STORE", name.into());
         procedure
             .variables
             .insert("XALOG_DATA_DIRECTORY", group.members[1].data_directory.display().to_string());

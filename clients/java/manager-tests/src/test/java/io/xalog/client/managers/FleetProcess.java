@@ -34,12 +34,14 @@ import javax.transaction.xa.Xid;
 import org.postgresql.xa.PGXADataSource;
 
 /**
- * A JVM with a manager and a fleet of two stores. Each line of standard input is "load", "resolve", "close", or the
+ * A JVM with a manager and a fleet of two stores. Each line of standard input is a command of runCommand, or the
  * steps of one retried transaction, and gets one line "result ...".
  */
 final class FleetProcess {
     static final String JDBC_URL_PROPERTY = "xalog.test.jdbcUrl";
     static final String REQUEST_TIMEOUT_PROPERTY = "xalog.test.requestTimeoutSeconds";
+    /** Replaces the stores among the arguments. */
+    static final String FLEET_FILE_PROPERTY = "xalog.test.fleetFile";
     static final String BOOKING_PREFIX = "booking/";
     private static final byte[] KEY = "key".getBytes(UTF_8);
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
@@ -59,6 +61,11 @@ final class FleetProcess {
                     .setRequestTimeout(Duration.ofSeconds(Long.getLong(REQUEST_TIMEOUT_PROPERTY, 60)));
             clients.add((parts.length > 1 ? builder.setStoreId(parts[1]) : builder).build());
         }
+        String fleetPath = System.getProperty(FLEET_FILE_PROPERTY);
+        XalogFleet fileFleet = fleetPath == null ? null : XalogFleet.fromFile(Path.of(fleetPath));
+        if (fileFleet != null) {
+            clients.addAll(fileFleet.getClients());
+        }
         List<XAResource> others = new ArrayList<>();
         if (System.getProperty(JDBC_URL_PROPERTY) != null) {
             postgres.setUrl(System.getProperty(JDBC_URL_PROPERTY));
@@ -69,7 +76,10 @@ final class FleetProcess {
         others.add(new FailingResource(null));
         manager = Boolean.getBoolean("xalog.diskless") ? startWithoutSettings(kind)
                 : kind.start(Path.of("log"), clients, others);
-        fleet = new XalogFleet(clients);
+        fleet = fileFleet == null ? new XalogFleet(clients) : fileFleet;
+        if (fileFleet != null && kind == Manager.NARAYANA) {
+            NarayanaRecoveryHelper.registerFleet(fleet);
+        }
     }
 
     /** Votes read-only after it has run a check. */
@@ -140,6 +150,10 @@ final class FleetProcess {
             case "load" -> Stream.generate(() -> new Thread(this::runLoad)).limit(LOAD_THREAD_COUNT)
                     .forEach(Thread::start);
             case "close" -> fleet.close();
+            case "reload" -> fleet.reload();
+            case "describe-failure" -> {
+                return lastFailure.getMessage();
+            }
             case "resolve" -> {
                 Throwable cause = lastFailure.getSuppressed()[0].getCause();
                 return Boolean.toString(fleet.resolveOutcome(((OutcomeUnknownException) cause).getXid()));
@@ -195,7 +209,11 @@ final class FleetProcess {
         switch (step) {
             case "increment" -> {
                 enlistResource(session.getXAResource());
-                clients.forEach(client -> session.getSession(client).increment(KEY, 1));
+                fleet.getClients().forEach(client -> session.getSession(client).increment(KEY, 1));
+            }
+            case "increment-first" -> {
+                enlistResource(session.getXAResource());
+                session.getSession(fleet.getClients().get(0)).increment(KEY, 1);
             }
             case "read-separately" -> {
                 XalogSession reader = clients.get(0).createSession();

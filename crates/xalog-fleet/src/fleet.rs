@@ -64,7 +64,7 @@ pub fn check_store_name(name: &str) -> Result<(), String> {
         return Ok(());
     }
     Err(format!(
-        "name is {}; expected a letter or digit, and then up to {} letters, digits, '_', '.' or '-'",
+        "name is {}; expected an ASCII letter or digit, and then up to {} letters, digits, '_', '.' or '-'",
         quote_value(name),
         MAX_NAME_LENGTH - 1
     ))

@@ -128,7 +128,7 @@ def _convert_store(table: Mapping[str, Any]) -> FleetStore:
     name = get_string(
         "name",
         "[A-Za-z0-9][A-Za-z0-9_.-]{0,63}",
-        "a letter or digit, and then up to 63 letters, digits, '_', '.' or '-'",
+        "an ASCII letter or digit, and then up to 63 letters, digits, '_', '.' or '-'",
     )
     store_id = get_string("id", "[0-9A-Fa-f]{32}", "32 hexadecimal digits")
     addresses: Any = table.get("addresses")

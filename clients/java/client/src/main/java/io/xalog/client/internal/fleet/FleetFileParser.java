@@ -137,7 +137,7 @@ final class FleetFileParser {
     private void addStore(TomlTable table, int lineNumber) {
         checkKeys(table, List.of("name", "id", "addresses"), "name, id or addresses");
         String name = getString(table, lineNumber, "name", "[A-Za-z0-9][A-Za-z0-9_.-]{0,63}",
-                "a letter or digit, and then up to 63 letters, digits, '_', '.' or '-'");
+                "an ASCII letter or digit, and then up to 63 letters, digits, '_', '.' or '-'");
         String id = getString(table, lineNumber, "id", "\\p{XDigit}{32}", "32 hexadecimal digits")
                 .toLowerCase(Locale.ROOT);
         List<String> addresses = getAddresses(table, lineNumber);

@@ -44,6 +44,10 @@ An editor locks the file itself with `flock`, checks that the path still has tha
 
 ## Checks
 
+100 concurrent `init` commands on one missing file took 0.3 s and lost no store. Their 100 groups of three then ran as 300 processes of a debug build on eight cores. `status` printed 6 lines and `members` 4. The commands took 6 to 28 s there, and 1 s once a third of the members were killed. The nodes probably saturated those cores; that was not measured, and neither was a real fleet.
+
+The loss of one host showed three faults of the first summary. It also listed each leader, for its failing follower, so the healthy host had as many members in need of attention as the dead one. `members` called a store degraded whose leader had no quorum. And 15 rows made 26 lines.
+
 Of 25 variants of a file as people save it, the Python reader and the Rust editor each read 12 as the original: other line ends, spacing, comments and file names. The shared cases cover the encodings. The other variants were refused with their line: names that are not ASCII, lone carriage returns, a Markdown fence, a no-break space, and missing or empty values. None was misread. To the editor, an empty file is a new one.
 
 ## Python's batches

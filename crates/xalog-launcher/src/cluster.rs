@@ -228,7 +228,7 @@ impl LocalNode {
 
     /// Runs `xalog init` on the data directory.
     pub fn create_store(&self) -> Result<()> {
-        run_command(&mut self.build_command("init").env_remove("XALOG_FLEET")).map(drop)
+        run_command(self.build_command("init").env_remove("XALOG_FLEET")).map(drop)
     }
 
     /// Runs `xalog serve` and returns when it listens. It never creates a store.

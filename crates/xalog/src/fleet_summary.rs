@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// With a summary above them, they fit in 24 lines.
-const MAX_ROW_COUNT: usize = 15;
+const MAX_ROW_COUNT: usize = 12;
 const MAX_COUNTED_VALUE_COUNT: usize = 5;
 
 /// The worst is first.

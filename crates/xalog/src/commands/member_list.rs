@@ -90,10 +90,10 @@ fn print_group(members: &[MemberSummary]) -> std::io::Result<()> {
 /// Compares the leader's list with the fleet file. A file without any of its addresses has aliases.
 fn build_store_report(connection: &ConnectionArguments, list: Option<&MemberList>) -> StoreReport<8> {
     let store = connection.fleet_endpoint.as_ref().expect("the store is from a fleet file").get_store();
-    let (members, is_serving) =
+    let (members, has_leader) =
         list.map_or((&[][..], false), |list| (&list.members[..], list.is_from_leader));
     let is_in_file = |member: &MemberSummary| store.addresses.contains(&member.address);
-    let is_comparable = is_serving && members.iter().any(is_in_file);
+    let is_comparable = has_leader && members.iter().any(is_in_file);
     let create_report = |member: &MemberSummary| {
         let is_missing = is_comparable && !is_in_file(member) && member.role() == VotingRole::Voter;
         let omission = is_missing.then(|| "the fleet file lacks it; run `xalog register-stores`".into());
@@ -124,7 +124,11 @@ fn build_store_report(connection: &ConnectionArguments, list: Option<&MemberList
             row,
         });
     }
-    StoreReport { is_serving, members: reports }
+    let voters = members.iter().filter(|member| member.role() == VotingRole::Voter);
+    let counting_voters = voters
+        .clone()
+        .filter(|member| matches!(member.phase(), MemberPhase::Leading | MemberPhase::Counting));
+    StoreReport { is_serving: has_leader && 2 * counting_voters.count() > voters.count(), members: reports }
 }
 
 fn print_fleet(

@@ -219,7 +219,12 @@ async fn large_fleet_is_summarized_with_its_unhealthy_members() {
         async || fleet.run_command(&format!("status --safe-to-stop --hosts {second}")).exit_code == Some(5);
     wait_until("the second member is needed", is_unsafe).await;
     let report = fleet.run_command("status").assert_success();
-    assert!(report.starts_with("stores: 13 healthy, 1 degraded\n") && report.contains(&third), "{report}");
+    assert!(
+        report.starts_with("stores: 13 healthy, 1 degraded\n")
+            && report.contains(&third)
+            && count_rows(&report) == 1,
+        "{report}"
+    );
     cluster.nodes[12].kill().unwrap();
     for command in ["status", "members"] {
         let CommandResult { exit_code, stdout, .. } = fleet.run_command(command);
@@ -229,6 +234,11 @@ async fn large_fleet_is_summarized_with_its_unhealthy_members() {
             "{stdout}"
         );
     }
+    group.members[1].kill().unwrap();
+    wait_until("the group has no quorum", async || {
+        fleet.run_command("members").stdout.contains("2 NOT SERVING")
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -48,9 +48,13 @@ impl StoreStatus<'_> {
     }
 
     fn build_report(&self) -> StoreReport<10> {
+        let has_failed_member = self.results.iter().any(|result| find_exit_status(result).is_some());
         let create_report = |(address, result): (&String, &Result<NodeStatus, _>)| {
             let has_problem = |status| {
-                !list_problems(status).is_empty()
+                // A failed follower has its own row, and says nothing about the leader's host.
+                let explained_count =
+                    usize::from(has_failed_member && get_metric(status, "failing_mirrors") > 0.0);
+                list_problems(status).len() > explained_count
                     || get_metric(status, "oldest_in_doubt_age_seconds") >= MAX_IN_DOUBT_AGE_S
             };
             let mut row = format_row(address, result);

@@ -106,7 +106,7 @@ async fn run_copy(
     Ok((description, report))
 }
 
-/// Back up a running node, or with --endpoints a fleet at one consistent cut
+/// Back up a running store, or a whole fleet at one consistent cut
 ///
 /// Repeating it copies only what has changed or is damaged. If it is interrupted, the directory keeps the
 /// previous backup, and the next run resumes.

@@ -237,7 +237,7 @@ impl<'a> Output<'a> {
         }
         let hash = crc32c::crc32c_append(self.summary.horizon as u32, decision.id.as_key());
         if retention == DecisionRetention::UntilRelease && hash <= self.sample_hash {
-            (self.sample_hash, self.summary.outcome_sample) = (hash, Some(decision.clone()));
+            (self.sample_hash, self.summary.outcome_sample) = (hash, Some(decision.to_sample()));
         }
         self.pending_decisions.push((sequence, decision));
         if self.pending_decisions.len() == DECISIONS_PER_RECORD { self.flush_decisions() } else { Ok(()) }

@@ -348,6 +348,12 @@ impl TryFrom<(BranchId, u32, u32, Option<u64>)> for Decision {
 }
 
 impl Decision {
+    /// For [`SegmentSummary::outcome_sample`], which every checkpoint repeats. No release names a branch qualifier.
+    pub(crate) fn to_sample(&self) -> Self {
+        let id = BranchId::from_parts(self.id.get_format_id(), self.id.get_global_id(), &[]);
+        Self { id, prepare_sequence: None, ..*self }
+    }
+
     pub(crate) fn to_entry(&self, sequence: u64) -> Entry {
         Entry {
             version: sequence,

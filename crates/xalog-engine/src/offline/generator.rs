@@ -215,7 +215,8 @@ impl SegmentGenerator<'_> {
         for (sequence, decision) in &decisions {
             self.index.insert(decision.id.as_key().into(), decision.to_entry(*sequence));
         }
-        self.usage.summary.outcome_sample = decisions.into_iter().next().map(|(_, decision)| decision);
+        self.usage.summary.outcome_sample =
+            decisions.into_iter().next().map(|(_, decision)| decision.to_sample());
         Ok(())
     }
 

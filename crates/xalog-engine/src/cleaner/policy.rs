@@ -98,11 +98,13 @@ impl Policy {
     }
 
     /// The time from the end of a sweep to one that only advances horizons. It falls to zero as the
-    /// tombstones reach twice their limit.
+    /// tombstones reach [`MAX_PINNED_FACTOR`] times their limit.
     pub fn compute_horizon_sweep_delay(&self, sweep_duration: Duration) -> Duration {
         match self.mode {
-            CleaningMode::Normal => sweep_duration
-                .mul_f64(HORIZON_SWEEP_DELAY_FACTOR * (2.0 - self.compute_pinned_factor()).max(0.0)),
+            CleaningMode::Normal => sweep_duration.mul_f64(
+                HORIZON_SWEEP_DELAY_FACTOR * (MAX_PINNED_FACTOR - self.compute_pinned_factor()).max(0.0)
+                    / (MAX_PINNED_FACTOR - 1.0),
+            ),
             CleaningMode::Full => Duration::ZERO,
         }
     }

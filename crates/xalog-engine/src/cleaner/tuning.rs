@@ -51,6 +51,8 @@ pub const MAX_LISTED_OFFSET_COUNT: usize = 32 << 20;
 pub const TARGET_SURPLUS_FACTOR: u64 = 3;
 /// A sweep that only advances horizons waits for up to this multiple of the previous sweep's duration.
 pub const HORIZON_SWEEP_DELAY_FACTOR: f64 = 16.0;
+/// It does not wait at this multiple of [`PINNED_RATIO`]. Tombstones keep growing during the sweeps that free them.
+pub const MAX_PINNED_FACTOR: f64 = 1.5;
 pub const SWEEP_ENTRIES_PER_STOP_CHECK: u64 = 1 << 16;
 
 // The rate of a pass. Steady copying delays fewer log syncs than bursts do.

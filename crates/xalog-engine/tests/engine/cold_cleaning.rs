@@ -119,8 +119,8 @@ async fn tombstones_are_dropped_without_a_copy_of_the_cold_segments_that_hold_th
         let status = node.engine.get_status();
         pinned_shares.push(status.pinned_bytes as f64 / status.live_bytes as f64);
     }
-    // The limit is 3% and a segment, or 4.8%. A sweep may wait until the share is twice that, and the share rises in
-    // steps of a segment, so it peaks below 11.5%. It then falls to zero, so one sample would depend on the phase.
+    // The limit is 3% and a segment, or 4.8%. A sweep may wait until the share is 1.5 times that, and the share rises
+    // in steps of a segment. It falls over several sweeps, so one sample would depend on the phase.
     let mean_share = pinned_shares[200..].iter().sum::<f64>() / 400.0;
     assert!(
         mean_share < 1.0 / 20.0 && pinned_shares.iter().all(|share| *share < 0.115),

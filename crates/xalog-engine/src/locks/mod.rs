@@ -1,6 +1,7 @@
 //! The lock table: locks on keys and on their fields, and shared range locks.
 //!
-//! Waiters queue first in, first out for each key. A range request never queues as a range: it
+//! Waiters queue first in, first out for each key. The first one starts a *phase*, which every waiter that is compatible
+//! with it joins, so a row alternates between all of its readers and all of its field writers. A range request never queues as a range: it
 //! waits for a shared lock on one conflicting key and then tries again, so it delays no other key.
 //!
 //! A key request locks one bucket. While ranges are being requested, the keys that have a writer are
@@ -300,6 +301,21 @@ impl LockTable {
         true
     }
 
+    /// Grants each waiter whose mode `may_pass` the earlier ones, if the holders and range locks permit that.
+    fn grant_passing_waiters(
+        &self,
+        ranges: &KeyView<'_>,
+        release_sequences: &ReleaseSequences,
+        lock: &mut KeyLock,
+        may_pass: fn(LockMode) -> bool,
+    ) {
+        for index in (0..lock.waiters.len()).rev() {
+            if may_pass(lock.waiters[index].mode) {
+                self.try_grant_waiter(ranges, release_sequences, lock, index);
+            }
+        }
+    }
+
     /// Grants what the holders and range locks of a key that had a writer now permit.
     fn grant_waiters(
         &self,
@@ -307,11 +323,16 @@ impl LockTable {
         release_sequences: &ReleaseSequences,
         lock: &mut KeyLock,
     ) {
+        let waiter_count = lock.waiters.len();
         // One upgrade may wait for the lock of another, so their order does not count.
         for index in (0..lock.waiters.list_upgrades().count()).rev() {
             self.try_grant_waiter(ranges, release_sequences, lock, index);
         }
         while self.try_grant_waiter(ranges, release_sequences, lock, 0) {}
+        // Later arrivals queue behind the waiters that remain, so a phase ends, and the first of those is next.
+        if lock.waiters.len() < waiter_count && lock.waiters.has_sharing_waiter() {
+            self.grant_passing_waiters(ranges, release_sequences, lock, |mode| mode != LockMode::Exclusive);
+        }
         if !lock.has_writer() {
             ranges.remove_writer_key(&lock.key, release_sequences.get_release_sequence(LockMode::Shared));
         }
@@ -323,11 +344,7 @@ impl LockTable {
         let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
         let Some(lock) = locks.find_lock(hash, key).filter(|lock| lock.has_stalled_queue()) else { return };
         self.ranges.visit_key(key, true, |ranges| {
-            for index in (0..lock.waiters.len()).rev() {
-                if lock.waiters[index].mode.has_fields() {
-                    self.try_grant_waiter(ranges, release_sequences, lock, index);
-                }
-            }
+            self.grant_passing_waiters(ranges, release_sequences, lock, LockMode::has_fields)
         });
     }
 
@@ -343,6 +360,11 @@ impl LockTable {
     pub fn is_held_for_writing(&self, key: &Key) -> bool {
         let hash = KeyHash::from_key(key);
         self.lock_bucket(hash).locks.find_lock(hash, key).is_some_and(|lock| lock.is_held_for_writing())
+    }
+
+    pub fn has_escrow_holder(&self, key: &Key) -> bool {
+        let hash = KeyHash::from_key(key);
+        self.lock_bucket(hash).locks.find_lock(hash, key).is_some_and(|lock| lock.has_escrow_holder())
     }
 
     /// `None` unless `key` has an escrow holder.

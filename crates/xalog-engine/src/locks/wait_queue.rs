@@ -75,6 +75,10 @@ impl WaitQueue {
         self.waiters.iter().take_while(|waiter| waiter.is_upgrade())
     }
 
+    pub fn has_sharing_waiter(&self) -> bool {
+        self.waiters.len() > self.exclusive_count
+    }
+
     pub fn has_exclusive_waiter(&self) -> bool {
         self.exclusive_count > 0
     }

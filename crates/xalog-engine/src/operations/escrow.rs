@@ -156,7 +156,8 @@ impl OperationExecutor<'_> {
             };
             self.node.counters.add_escrow_wait();
             let request = self.create_lock_request(key, LockMode::Escrow);
-            if let Err(blocker) = request.trace_wait(holder, self.wait_for_holders(key, release)).await {
+            if let Err(blocker) = request.trace_wait(holder, self.wait_for_holders(key, false, release)).await
+            {
                 drop(self.lock_workspace()?);
                 return Err(self.refuse_lock_conflict(blocker, LockMode::Escrow));
             }

@@ -138,7 +138,8 @@ impl<'a> OperationExecutor<'a> {
                 }
             }
         };
-        if let Some(result) = self.wait_for_holders(key, wait).await {
+        let awaits_phase = mode.has_fields() || locks.has_escrow_holder(key);
+        if let Some(result) = self.wait_for_holders(key, awaits_phase, wait).await {
             return result.ok();
         } else if !mode.is_write() || locks.is_held_for_writing(key) {
             return None;
@@ -148,13 +149,22 @@ impl<'a> OperationExecutor<'a> {
     }
 
     /// `future` waits for the holders of `key`. Returns `None` at a timeout, and if the branch ends.
-    pub async fn wait_for_holders<T>(&mut self, key: &Key, future: impl Future<Output = T>) -> Option<T> {
+    ///
+    /// A wait that `awaits_phase` is always long. It lasts until the slowest of many holders has finished, which one hold time
+    /// does not cover, and its refusal would waste the time for which the row has taken no new holder.
+    pub async fn wait_for_holders<T>(
+        &mut self,
+        key: &Key,
+        awaits_phase: bool,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
         let holder_start_time = self.node.locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
         let contention = &self.node.contention;
         contention.record_conflict();
         let wait_timeout = contention.get_wait_timeout(&self.wait_parameters, holder_start_time);
         if !contention.permits_long_wait(&self.wait_parameters) {
-            return self.wait_with_timeout(key, future, wait_timeout).await;
+            let phase_time = if awaits_phase { contention.get_long_wait_time() } else { Duration::ZERO };
+            return self.wait_with_timeout(key, future, wait_timeout + phase_time).await;
         }
         let (start_time, long_timeout) = (Instant::now(), wait_timeout + contention.get_long_wait_time());
         let result = self.wait_with_timeout(key, future, long_timeout).await;

@@ -47,8 +47,9 @@ pub struct EngineStatus {
     pub lock_conflict_count: u64,
     /// The lock conflicts with `Error.is_congested`.
     pub congestion_conflict_count: u64,
-    /// Waits of increments whose bounds depended on undecided branches.
+    /// Waits of increments and field adds whose bounds depended on undecided branches.
     pub escrow_wait_count: u64,
+    /// Requests for a whole row that found it held by those.
     pub whole_row_conflict_count: u64,
 
     /// Every segment file, including spares and those that await removal or reuse.

@@ -266,6 +266,25 @@ async fn overlapping_bookings_starve_no_conflicting_operation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn interleaved_readers_and_bookings_take_one_phase_each() {
+    const HOLD_TIME: Duration = Duration::from_millis(50);
+    let node = create_sailing(100).await;
+    let start_time = Instant::now();
+    let run_branch = async |index: u32| {
+        sleep(Duration::from_millis(index.into())).await;
+        let (name, operations) =
+            (index.to_string(), if index % 2 == 0 { book_slots(1) } else { vec![get("sailing")] });
+        node.start_waiting(&name, operations, Prepare, 5000).await.unwrap();
+        let phase = start_time.elapsed().div_duration_f32(HOLD_TIME) as u32;
+        sleep(HOLD_TIME).await;
+        node.commit(&name).await.unwrap();
+        phase
+    };
+    let phases = futures::future::join_all((0..20).map(run_branch)).await;
+    assert_eq!(phases, [&[0][..], &[1, 2].repeat(9), &[1]].concat());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_waits_for_a_branch_in_doubt_stops_no_booking() {
     let in_doubt_cases = [(book_slots(1), get_field(SLOTS)), (vec![get_field(WEIGHT)], put("sailing", ""))];
     for (held_operations, operation) in in_doubt_cases {

@@ -110,8 +110,21 @@ async fn each_operation_needs_its_keys_and_a_refusal_rolls_the_branch_back() {
 
     let wide_scans = [("", ""), ("ports/", ""), ("billing/", "ports0"), ("billing", "billing0")];
     let wide_scans = wide_scans.map(|(start_key, end_key)| operation::scan(start_key, end_key, 1)).into();
-    let denied =
-        [wide_scans, list_reads("inventory/1"), list_writes("ports/1"), list_writes("billing")].concat();
+    let add_to_field = |key| operation::update(key, [operation::add_to_field(0, 1, None, None)]);
+    let check_field = |key| operation::update(key, [operation::check_field(0, [0])]);
+    try_put(&operator, "ports/2", "\0").await.unwrap();
+    let permitted =
+        vec![check_field("ports/2"), operation::put("billing/3", [0; 8]), add_to_field("billing/3")];
+    create_branch(&billing, "permitted fields").execute_and_commit(permitted).await.unwrap();
+    let denied_fields = vec![add_to_field("ports/2"), check_field("inventory/1")];
+    let denied = [
+        wide_scans,
+        denied_fields,
+        list_reads("inventory/1"),
+        list_writes("ports/1"),
+        list_writes("billing"),
+    ]
+    .concat();
     for (index, operation) in denied.into_iter().enumerate() {
         let mut branch = create_branch(&billing, &format!("denied-{index}"));
         branch.execute(vec![operation::put("billing/2", "")]).await.unwrap();

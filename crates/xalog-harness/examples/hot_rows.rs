@@ -9,9 +9,7 @@ use rand::Rng;
 use rand_distr::Zipf;
 use tokio::time::{Instant, sleep};
 use xalog_client::{Attempt, Branch, Client, ClientError, ClientOptions, operation, run_with_retries};
-use xalog_proto::{
-    FieldAdd, FieldCheck, FieldOperation, Operation, Update, Xid, field_operation, operation::Kind,
-};
+use xalog_proto::{Operation, Xid};
 
 const ROW_LENGTH: usize = 400;
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -68,10 +66,8 @@ fn draw_operation(arguments: &Arguments) -> (Access, Operation) {
     } else if random.random_bool(arguments.exclusive_share) {
         return (Access::Exclusive, operation::add(key, 1, Some(0)));
     }
-    let check = field_operation::Kind::Check(FieldCheck { offset: 8, expected_value: vec![0; 8] });
-    let add = field_operation::Kind::Add(FieldAdd { offset: 0, delta: 1, minimum: Some(0), maximum: None });
-    let fields = [check, add].map(|kind| FieldOperation { kind: Some(kind) }).into();
-    (Access::Update, Operation { kind: Some(Kind::Update(Update { key: key.into(), fields })) })
+    let fields = [operation::check_field(8, [0; 8]), operation::add_to_field(0, 1, Some(0), None)];
+    (Access::Update, operation::update(key, fields))
 }
 
 async fn run_attempt(

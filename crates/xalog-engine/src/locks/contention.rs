@@ -73,7 +73,7 @@ pub struct ContentionPolicy {
     /// For each key, the last time at which a refused request was told to return, since `start_time`.
     last_turns_us: Box<[AtomicU64]>,
     refusal_count: AtomicU32,
-    /// `refusal_count` at the last refusal of a writer whose key only readers held, none of them stalled.
+    /// `refusal_count` at the last refusal of an exclusive request whose key only readers held, none of them stalled.
     last_starvation_number: Mutex<Option<u32>>,
     /// For each key, `refusal_count` at its last refusal.
     last_refusal_numbers: Box<[AtomicU32]>,
@@ -134,7 +134,8 @@ impl ContentionPolicy {
         let is_between_writers = mode.is_write() && is_held_for_writing;
         let is_holder_active = hold_age
             .is_some_and(|age| age < STALLED_HOLD_TIME.max(OLDER_WAIT_HOLD_COUNT * self.get_hold_time()));
-        if mode.is_write() && !is_held_for_writing && is_holder_active {
+        // Adds get their phase together, which fewer transactions in flight would only make smaller.
+        if mode == LockMode::Exclusive && !is_held_for_writing && is_holder_active {
             *self.last_starvation_number.lock() = Some(number);
         }
         (!is_hot || (!is_between_writers && self.last_starvation_number.lock().is_some_and(is_recent)))

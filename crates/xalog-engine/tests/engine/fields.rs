@@ -273,7 +273,7 @@ async fn interleaved_readers_and_bookings_take_one_phase_each() {
     let run_branch = async |index: u32| {
         sleep(Duration::from_millis(index.into())).await;
         let (name, operations) =
-            (index.to_string(), if index % 2 == 0 { book_slots(1) } else { vec![get("sailing")] });
+            (index.to_string(), if index.is_multiple_of(2) { book_slots(1) } else { vec![get("sailing")] });
         node.start_waiting(&name, operations, Prepare, 5000).await.unwrap();
         let phase = start_time.elapsed().div_duration_f32(HOLD_TIME) as u32;
         sleep(HOLD_TIME).await;

@@ -68,6 +68,10 @@ impl KeyLock {
         self.mode.is_write() && !self.holders.is_empty()
     }
 
+    pub fn is_held_exclusively(&self) -> bool {
+        self.mode == LockMode::Exclusive && !self.holders.is_empty()
+    }
+
     pub fn has_escrow_holder(&self) -> bool {
         self.mode == LockMode::Escrow && !self.holders.is_empty()
     }

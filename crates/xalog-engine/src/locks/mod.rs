@@ -246,10 +246,12 @@ impl LockTable {
         let had_writer = lock.has_writer();
         let mode = lock.get_held_mode(owner).map_or(mode, |held_mode| held_mode.combine_with(mode));
         self.ranges.visit_key(key, had_writer || mode.is_write(), |ranges| {
-            let is_first_in_line = !lock.waiters.may_conflict_with(mode, fields)
-                || find_awaited_mode(ranges, lock, owner, mode).is_some()
-                || (mode.has_fields() && lock.has_stalled_queue());
-            let acquisition = if is_first_in_line && is_compatible(ranges, lock, owner, mode, fields) {
+            let is_first_in_line = |lock: &KeyLock| {
+                !lock.waiters.may_conflict_with(mode, fields)
+                    || find_awaited_mode(ranges, lock, owner, mode).is_some()
+                    || (mode.has_fields() && lock.has_stalled_queue())
+            };
+            let acquisition = if is_compatible(ranges, lock, owner, mode, fields) && is_first_in_line(lock) {
                 lock.add_holder(owner, mode, fields, limit.retry_start_time);
                 Acquisition::Granted(self.get_release_sequence(release_sequences, mode))
             } else {
@@ -295,10 +297,14 @@ impl LockTable {
             return false;
         }
         let waiter = lock.waiters.remove_waiter(index);
+        self.grant_waiter(release_sequences, lock, waiter);
+        true
+    }
+
+    fn grant_waiter(&self, release_sequences: &ReleaseSequences, lock: &mut KeyLock, waiter: Waiter) {
         lock.add_holder(&waiter.owner, waiter.mode, &waiter.fields, waiter.retry_start_time);
         // A waiter that timed out is about to release the key.
         let _ = waiter.grant.send(self.get_release_sequence(release_sequences, waiter.mode));
-        true
     }
 
     /// Grants each waiter whose mode `may_pass` the earlier ones, if the holders and range locks permit that.
@@ -309,9 +315,13 @@ impl LockTable {
         lock: &mut KeyLock,
         may_pass: fn(LockMode) -> bool,
     ) {
-        for index in (0..lock.waiters.len()).rev() {
-            if may_pass(lock.waiters[index].mode) {
-                self.try_grant_waiter(ranges, release_sequences, lock, index);
+        for waiter in lock.waiters.take_waiters() {
+            if may_pass(waiter.mode)
+                && is_compatible(ranges, lock, &waiter.owner, waiter.mode, &waiter.fields)
+            {
+                self.grant_waiter(release_sequences, lock, waiter);
+            } else {
+                lock.waiters.add_waiter(waiter);
             }
         }
     }
@@ -323,14 +333,18 @@ impl LockTable {
         release_sequences: &ReleaseSequences,
         lock: &mut KeyLock,
     ) {
-        let waiter_count = lock.waiters.len();
         // One upgrade may wait for the lock of another, so their order does not count.
         for index in (0..lock.waiters.list_upgrades().count()).rev() {
             self.try_grant_waiter(ranges, release_sequences, lock, index);
         }
+        // An upgrade starts no phase: the holders that joined it could upgrade in turn, and never let the first waiter in.
+        let waiter_count = lock.waiters.len();
         while self.try_grant_waiter(ranges, release_sequences, lock, 0) {}
         // Later arrivals queue behind the waiters that remain, so a phase ends, and the first of those is next.
-        if lock.waiters.len() < waiter_count && lock.waiters.has_sharing_waiter() {
+        if lock.waiters.len() < waiter_count
+            && lock.waiters.has_sharing_waiter()
+            && !lock.is_held_exclusively()
+        {
             self.grant_passing_waiters(ranges, release_sequences, lock, |mode| mode != LockMode::Exclusive);
         }
         if !lock.has_writer() {

@@ -66,7 +66,11 @@ impl Deref for WaitQueue {
 }
 
 impl WaitQueue {
-    fn add_waiter(&mut self, waiter: Waiter) {
+    pub fn take_waiters(&mut self) -> VecDeque<Waiter> {
+        std::mem::take(self).waiters
+    }
+
+    pub fn add_waiter(&mut self, waiter: Waiter) {
         self.exclusive_count += usize::from(waiter.mode == LockMode::Exclusive);
         if waiter.is_upgrade() { self.waiters.push_front(waiter) } else { self.waiters.push_back(waiter) }
     }
@@ -93,8 +97,9 @@ impl WaitQueue {
         })
     }
 
+    /// Searches only the front of a long queue.
     pub fn find_waiter(&self, owner: &BranchId) -> Option<&Waiter> {
-        self.waiters.iter().find(|waiter| waiter.owner == *owner)
+        self.waiters.iter().take(MAX_WAITER_SEARCH_LENGTH).find(|waiter| waiter.owner == *owner)
     }
 
     pub fn remove_waiter(&mut self, index: usize) -> Waiter {

@@ -26,6 +26,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         .boxed(".xalog.v1.Error.members")
         .boxed(".xalog.v1.Scan.log_order")
         .boxed(".xalog.v1.OperationResult.log_order")
+        .boxed(".xalog.v1.Operation.kind.delete_range")
+        .boxed(".xalog.v1.Operation.kind.estimate_range")
+        .boxed(".xalog.v1.OperationResult.summary")
         .compile_fds(descriptors)?;
     Ok(())
 }

@@ -183,7 +183,17 @@ impl Permissions {
 
     /// For a read of `[start_key, end_key)`. An empty `end_key` means no upper bound.
     pub fn check_range(&self, start_key: &[u8], end_key: &[u8]) -> Result<(), Denial> {
-        if self.is_granted(KeyAccess::Read, |keys| keys.contains_range(start_key, end_key)) {
+        self.check_range_access(KeyAccess::Read, start_key, end_key)
+    }
+
+    /// For `access` to every key in `[start_key, end_key)`, present or absent.
+    pub fn check_range_access(
+        &self,
+        access: KeyAccess,
+        start_key: &[u8],
+        end_key: &[u8],
+    ) -> Result<(), Denial> {
+        if self.is_granted(access, |keys| keys.contains_range(start_key, end_key)) {
             return Ok(());
         }
         let keys = match (start_key, end_key) {
@@ -191,7 +201,7 @@ impl Permissions {
             (_, []) => format!("all keys from {}", quote_key(start_key)),
             _ => format!("the keys from {} to {}", quote_key(start_key), quote_key(end_key)),
         };
-        Err(self.deny_keys(KeyAccess::Read, format_args!("{keys}")))
+        Err(self.deny_keys(access, format_args!("{keys}")))
     }
 
     /// For a read of the keys that start with `prefix`.

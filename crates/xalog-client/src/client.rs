@@ -284,8 +284,8 @@ impl Client {
         let deadline = Instant::now()
             + self.request_timeout.min(MAX_REQUEST_TIMEOUT)
             + Duration::from_millis(lock_timeout_ms.into());
-        let has_fields = request.get_operations().iter().any(Operation::has_fields);
-        let pending = PendingRequest { inbox: responses.add_request(), tag, deadline, has_fields };
+        let requires_version_2 = request.get_operations().iter().any(Operation::requires_version_2);
+        let pending = PendingRequest { inbox: responses.add_request(), tag, deadline, requires_version_2 };
         // The node ends a stream that carries an oversized message, which would fail the others.
         let request_size = request.encoded_len();
         let message_size = request_size + MAX_REQUEST_ID_SIZE;

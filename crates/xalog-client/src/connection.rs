@@ -24,8 +24,8 @@ use tokio::{
 use tonic::{Code, Status, Streaming, body::Body, client::Grpc, codegen::http};
 use tower::ServiceExt;
 use xalog_proto::{
-    ErrorCode, FIELDS_PROTOCOL_VERSION, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
-    MIN_PROTOCOL_VERSION, Request, Response,
+    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MIN_PROTOCOL_VERSION, Request,
+    Response,
 };
 
 use crate::{
@@ -152,7 +152,7 @@ impl Connection {
         let is_idle = matches!(state.phase, Phase::Idle);
         match &state.phase {
             Phase::Down(error) if !wait_for_ready => return pending.fail_request(error.clone()),
-            Phase::Connected if pending.has_fields && state.protocol_version < FIELDS_PROTOCOL_VERSION => {
+            Phase::Connected if pending.requires_version_2 && state.protocol_version < 2 => {
                 return pending.fail_request(self.create_version_error(state.protocol_version));
             }
             Phase::Idle => state.phase = Phase::Connecting,
@@ -183,8 +183,8 @@ impl Connection {
     /// The node would ignore the ranges of a get, and return the whole value.
     fn create_version_error(&self, protocol_version: u32) -> ClientError {
         ClientError::InvalidArgument(format!(
-            "node {} has protocol version {protocol_version}, and field updates and ranged gets require \
-             {FIELDS_PROTOCOL_VERSION}; upgrade every member",
+            "node {} has protocol version {protocol_version}, and range deletes, estimates, keys-only scans, \
+             field updates and ranged gets require 2; upgrade every member",
             self.members.endpoint
         ))
     }
@@ -368,8 +368,8 @@ impl Connection {
                 state.leader = Some(Leader { incarnation: point.incarnation, ..leader });
                 state.history_point = Some(point);
                 state.protocol_version = protocol_version;
-                if protocol_version < FIELDS_PROTOCOL_VERSION {
-                    state.requests.fail_unsent_with_fields(&self.create_version_error(protocol_version));
+                if protocol_version < 2 {
+                    state.requests.fail_unsent_for_version_2(&self.create_version_error(protocol_version));
                 }
                 state.phase = Phase::Connected;
                 self.failure_detector.set_unresponsive(false);

@@ -67,7 +67,8 @@ impl Connection {
         let (request, mut responses) =
             (Request::GetStoreInfo(GetStoreInfoRequest::default()), ResponseSet::default());
         let deadline = Instant::now() + STREAM_PROBE_TIMEOUT;
-        let pending = PendingRequest { inbox: responses.add_request(), tag: 0, deadline, has_fields: false };
+        let pending =
+            PendingRequest { inbox: responses.add_request(), tag: 0, deadline, requires_version_2: false };
         self.enqueue_request(&request, request.encoded_len(), pending, false, None);
         responses
     }

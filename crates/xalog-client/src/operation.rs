@@ -120,3 +120,11 @@ pub fn with_last_committed(mut operation: Operation) -> Operation {
     }
     operation
 }
+
+/// Makes a scan read no value, and return each row with an empty one.
+pub fn with_keys_only(mut operation: Operation) -> Operation {
+    if let Some(Kind::Scan(scan)) = &mut operation.kind {
+        scan.keys_only = true;
+    }
+    operation
+}

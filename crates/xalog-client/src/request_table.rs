@@ -16,8 +16,8 @@ pub(crate) struct PendingRequest {
     pub inbox: Arc<Inbox>,
     pub tag: u32,
     pub deadline: Instant,
-    /// An older node than `FIELDS_PROTOCOL_VERSION` must not get the request.
-    pub has_fields: bool,
+    /// A node of protocol version 1 must not get the request.
+    pub requires_version_2: bool,
 }
 
 impl PendingRequest {
@@ -118,8 +118,10 @@ impl RequestTable {
         self.fail_matching(|is_sent, _| (!is_sent).then(|| error.clone()));
     }
 
-    pub fn fail_unsent_with_fields(&mut self, error: &ClientError) {
-        self.fail_matching(|is_sent, request| (!is_sent && request.has_fields).then(|| error.clone()));
+    pub fn fail_unsent_for_version_2(&mut self, error: &ClientError) {
+        self.fail_matching(|is_sent, request| {
+            (!is_sent && request.requires_version_2).then(|| error.clone())
+        });
     }
 
     /// Fails every unsent request, unless all of them follow `request_id`.

@@ -275,3 +275,12 @@ pub const WARM_UP_DELAY: Duration = Duration::from_millis(500);
 pub const MAX_WARM_UP_LOG_BYTES: u64 = 4 << 30;
 /// A request that waits for a lock looks up its holder this often at most, to name the one that delays it most.
 pub const MIN_BLOCKER_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+
+/// The most keys of one `DeleteRange`. Its commit occupies a request thread; see `journal/range-delete.md`.
+pub const MAX_DELETE_BATCH_KEY_COUNT: usize = 2048;
+/// Likewise while writes are throttled, when other new branches wait until the batch's bytes are paid for.
+pub const THROTTLED_DELETE_BATCH_KEY_COUNT: usize = 64;
+/// Ends a `DeleteRange` of long keys.
+pub const MAX_DELETE_BATCH_BYTES: usize = 256 << 10;
+/// The most keys with a writer that one `DeleteRange` lists.
+pub const MAX_DELETE_BATCH_WRITER_COUNT: usize = 256;

@@ -35,8 +35,6 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 pub const PROTOCOL_VERSION: u32 = 2;
 /// The oldest [`GetStoreInfoResponse::protocol_version`] that a client accepts.
 pub const MIN_PROTOCOL_VERSION: u32 = 1;
-/// The first [`GetStoreInfoResponse::protocol_version`] that has [`Update`] and [`Get::ranges`].
-pub const FIELDS_PROTOCOL_VERSION: u32 = 2;
 /// The largest encoded request that a node accepts: a 64 MiB branch with its framing.
 pub const MAX_REQUEST_SIZE: usize = 72 << 20;
 /// The longest `global_transaction_id` and the longest `branch_qualifier`, as XA specifies.
@@ -68,9 +66,9 @@ impl Operation {
     pub fn is_write(&self) -> bool {
         use operation::Kind::*;
         match &self.kind {
-            Some(Put(_) | Delete(_) | Add(_) | Increment(_)) => true,
+            Some(Put(_) | Delete(_) | DeleteRange(_) | Add(_) | Increment(_)) => true,
             Some(Update(update)) => update.has_add(),
-            Some(Get(_) | Scan(_) | Check(_)) | None => false,
+            Some(Get(_) | Scan(_) | EstimateRange(_) | Check(_)) | None => false,
         }
     }
 
@@ -79,7 +77,7 @@ impl Operation {
         use operation::Kind::*;
         match &self.kind {
             Some(Put(_) | Delete(_) | Increment(_) | Update(_) | Check(_)) => true,
-            Some(Get(_) | Scan(_) | Add(_)) | None => false,
+            Some(Get(_) | Scan(_) | Add(_) | DeleteRange(_) | EstimateRange(_)) | None => false,
         }
     }
 
@@ -89,17 +87,18 @@ impl Operation {
         match &self.kind {
             Some(Add(_) | Increment(_) | Update(_) | Check(_)) => true,
             Some(Get(get)) => !get.ranges.is_empty(),
-            Some(Put(_) | Delete(_) | Scan(_)) | None => false,
+            Some(Put(_) | Delete(_) | Scan(_) | DeleteRange(_) | EstimateRange(_)) | None => false,
         }
     }
 
-    /// Whether it needs a node of [`FIELDS_PROTOCOL_VERSION`].
-    pub fn has_fields(&self) -> bool {
+    /// Whether a node of [`GetStoreInfoResponse::protocol_version`] 1 would refuse it, or ignore a part of it.
+    pub fn requires_version_2(&self) -> bool {
         use operation::Kind::*;
         match &self.kind {
-            Some(Update(_)) => true,
+            Some(Update(_) | DeleteRange(_) | EstimateRange(_)) => true,
+            Some(Scan(scan)) => scan.keys_only,
             Some(Get(get)) => !get.ranges.is_empty(),
-            Some(Put(_) | Delete(_) | Add(_) | Increment(_) | Scan(_) | Check(_)) | None => false,
+            Some(Put(_) | Delete(_) | Add(_) | Increment(_) | Check(_)) | None => false,
         }
     }
 
@@ -118,6 +117,23 @@ impl Scan {
         } else {
             self.start_key = resume_key;
         }
+    }
+}
+
+impl KeySelection {
+    pub fn from_prefix(prefix: impl Into<Vec<u8>>) -> Self {
+        Self { prefix: prefix.into(), ..Self::default() }
+    }
+
+    pub fn from_range(start_key: impl Into<Vec<u8>>, end_key: impl Into<Vec<u8>>) -> Self {
+        Self { start_key: start_key.into(), end_key: end_key.into(), prefix: Vec::new() }
+    }
+
+    /// The `start_key` and `end_key` of a [`Scan`] of the same keys.
+    pub fn compute_bounds(&self) -> (Vec<u8>, Vec<u8>) {
+        let end_keys = [self.end_key.clone(), compute_prefix_end(&self.prefix)];
+        let end_key = end_keys.into_iter().filter(|key| !key.is_empty()).min().unwrap_or_default();
+        ((&self.start_key).max(&self.prefix).clone(), end_key)
     }
 }
 
@@ -142,7 +158,7 @@ impl RollbackResponse {
 }
 
 impl operation::Kind {
-    /// `None` for a scan.
+    /// `None` for an operation on a range.
     pub fn get_key(&self) -> Option<&[u8]> {
         match self {
             Self::Get(get) => Some(&get.key),
@@ -152,7 +168,7 @@ impl operation::Kind {
             Self::Update(update) => Some(&update.key),
             Self::Add(add) => Some(&add.key),
             Self::Check(check) => Some(&check.key),
-            Self::Scan(_) => None,
+            Self::Scan(_) | Self::DeleteRange(_) | Self::EstimateRange(_) => None,
         }
     }
 }

@@ -9,6 +9,7 @@ mod branch;
 mod branch_replies;
 mod counters;
 mod locks;
+mod range_delete;
 mod recovery;
 mod rows;
 mod snapshots;

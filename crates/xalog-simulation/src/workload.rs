@@ -9,8 +9,8 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use xalog_proto::{
-    ByteRange, Completion, ExecuteRequest, FieldOperation, Get, Operation, PrepareRequest, ReadRequest,
-    ReleaseOutcomesRequest, Request, Scan, Xid, operation::Kind,
+    ByteRange, Completion, DeleteRange, ExecuteRequest, FieldOperation, Get, KeySelection, Operation,
+    PrepareRequest, ReadRequest, ReleaseOutcomesRequest, Request, Scan, Xid, operation::Kind,
 };
 
 use crate::{
@@ -123,6 +123,8 @@ pub struct Workload {
     range_probability: f64,
     /// That an operation takes the key of the one before it.
     key_repeat_probability: f64,
+    /// Whether some branches are range deletes, and some scans read only keys.
+    has_range_deletes: bool,
     previous_key_index: usize,
     next_branch_index: usize,
     next_value_number: u32,
@@ -183,6 +185,7 @@ impl Workload {
             field_count,
             range_probability: if update_weight == 0 { 0.0 } else { choose_one(random, &[0.1, 0.6, 0.9]) },
             key_repeat_probability: choose_one(random, &[0.0, 0.0, 0.1, 0.3]),
+            has_range_deletes: seed % 3 == 2,
             previous_key_index: 0,
             next_branch_index: 0,
             next_value_number: 0,
@@ -259,7 +262,24 @@ impl Workload {
         }
         let limit = choose_one(&mut self.random, &[0, 0, 1, 3]);
         let scan = build_scan_in_direction(&start_key, &end_key, limit, self.random.random());
-        self.vary_isolation(scan)
+        let mut scan = self.vary_isolation(scan);
+        if let Some(Kind::Scan(Scan { read_committed: false, keys_only, .. })) = &mut scan.kind {
+            *keys_only = self.has_range_deletes && self.random.random_bool(0.3);
+        }
+        scan
+    }
+
+    fn generate_range_delete(&mut self) -> Operation {
+        let (first_key, second_key) = (self.choose_key(), self.choose_key());
+        let keys = match self.random.random_bool(0.3) {
+            true => KeySelection::from_prefix(&first_key[..first_key.len().saturating_sub(1).max(1)]),
+            false => {
+                KeySelection::from_range(first_key.clone().min(second_key.clone()), first_key.max(second_key))
+            }
+        };
+        let limit = choose_one(&mut self.random, &[0, 1, 3]);
+        let delete = DeleteRange { keys: Some(keys), limit, returns_keys: true };
+        Operation { kind: Some(Kind::DeleteRange(Box::new(delete))) }
     }
 
     fn vary_isolation(&mut self, mut read: Operation) -> Operation {
@@ -400,9 +420,15 @@ impl Workload {
     fn generate_execute(&mut self, model: &Model, branch_index: usize, branch_token: Vec<u8>) -> Request {
         let operation_count = self.random.random_range(0..=4 * self.max_operation_count).div_ceil(4);
         let completion = choose_weighted(&mut self.random, &self.completion_weights);
+        let may_delete_range =
+            self.has_range_deletes && branch_token.is_empty() && completion == Completion::Commit;
+        let operations = match may_delete_range && self.random.random_bool(0.3) {
+            true => vec![self.generate_range_delete()],
+            false => (0..operation_count).map(|_| self.generate_operation(model)).collect(),
+        };
         Request::Execute(ExecuteRequest {
             xid: Some(model.get_xid(branch_index)),
-            operations: (0..operation_count).map(|_| self.generate_operation(model)).collect(),
+            operations,
             completion: completion.into(),
             lock_timeout_ms: self.choose_lock_timeout(),
             bind_to_stream: false,

@@ -21,6 +21,7 @@ from xalog._errors import (
 from xalog._fleet import Fleet
 from xalog._fleet_file import FleetFileError
 from xalog._operations import FieldAdd, FieldCheck, OperationBatch
+from xalog._ranges import RangeDelete, RangeEstimate
 from xalog._request_threads import RequestThreads
 from xalog._retry import run_with_retries
 from xalog._snapshot import FleetSnapshot, Snapshot
@@ -50,6 +51,8 @@ __all__ = [
     "OperationBatch",
     "OutcomeUnknownError",
     "PermissionDeniedError",
+    "RangeDelete",
+    "RangeEstimate",
     "RecoveryList",
     "RequestThreads",
     "RowChange",

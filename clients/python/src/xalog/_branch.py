@@ -260,9 +260,15 @@ class Transaction(_Session):
 
     def commit(self) -> None:
         """Returns once the commit is durable. Any XalogError but OutcomeUnknownError means a rollback."""
+        self._execute_and_commit([])
+
+    def _execute_and_commit(
+        self, operations: list[proto.Operation]
+    ) -> Sequence[proto.OperationResult] | None:
+        """Returns None if the commit took effect, but its response is lost."""
         record_commit_time(self.xid)
         try:
-            self._send_commit()
+            return self._send_commit(operations)
         except UnavailableError:
             if self.state is not BranchState.UNKNOWN:
                 raise
@@ -271,6 +277,7 @@ class Transaction(_Session):
                 raise
             self.state = BranchState.COMMITTED
             self._failure = None
+            return None
         finally:
             if self.state is not BranchState.UNKNOWN:
                 remove_commit_time(self.xid)
@@ -278,10 +285,11 @@ class Transaction(_Session):
                 record_rollback(self.xid)
 
     @_abort_on_exception
-    def _send_commit(self) -> None:
+    def _send_commit(self, operations: list[proto.Operation]) -> Sequence[proto.OperationResult]:
         self._check_active()
         record_commit(self.xid)
-        self._send_execute(proto.ExecuteRequest(completion=proto.COMPLETION_COMMIT))
+        request = proto.ExecuteRequest(operations=operations, completion=proto.COMPLETION_COMMIT)
+        return self._send_execute(request).results
 
 
 class Branch(_Session):

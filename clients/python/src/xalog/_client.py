@@ -16,6 +16,7 @@ from xalog._change_feed import ChangeFeed
 from xalog._channel import Channel
 from xalog._decisions import CommitMarker, resolve_outcome, send_decision
 from xalog._operations import check_bytes, decode_value
+from xalog._ranges import RangeDelete, RangeEstimate, build_selection
 from xalog._reader import OperationBuilder, Reader
 from xalog._retry import current_retry_state, record_commit
 from xalog._snapshot import DEFAULT_TIMEOUT, FleetSnapshot, Snapshot
@@ -106,6 +107,22 @@ class Client(Reader):
         build_scan = partial(proto.Scan, last_committed=True)
         for page in self._scan_pages(build_scan, start_key, end_key, limit, reverse=reverse):
             yield LastCommitted([(row.key, row.value) for row in page.rows], page.has_undecided_write)
+
+    def estimate_range(
+        self, start_key: bytes = b"", end_key: bytes = b"", *, prefix: bytes = b""
+    ) -> RangeEstimate:
+        """Estimates the rows in [start_key, end_key) that start with prefix. It reads no value."""
+        estimate = proto.EstimateRange(keys=build_selection(start_key, end_key, prefix))
+        summary = self._run_operation(lambda: proto.Operation(estimate_range=estimate)).summary
+        return RangeEstimate(summary.row_count, summary.byte_count, summary.is_exact)
+
+    def delete_range(
+        self, start_key: bytes = b"", end_key: bytes = b"", *, prefix: bytes = b""
+    ) -> RangeDelete:
+        """Deletes the rows in [start_key, end_key) that start with prefix; see `RangeDelete`."""
+        delete = RangeDelete(self, start_key, end_key, prefix=prefix)
+        delete.run()
+        return delete
 
     def create_snapshot(self, *, timeout: float = DEFAULT_TIMEOUT) -> Snapshot:
         """Creates a snapshot of this store alone, which expires when it has not been read for timeout."""

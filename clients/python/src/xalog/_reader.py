@@ -63,6 +63,20 @@ class Reader(abc.ABC):
         for page in self._scan_pages(build_scan, start_key, end_key, limit, reverse=reverse):
             yield from ((row.key, row.value) for row in page.rows)
 
+    def scan_keys(
+        self,
+        start_key: bytes = b"",
+        end_key: bytes = b"",
+        *,
+        limit: int | None = None,
+        reverse: bool = False,
+        read_committed: bool = False,
+    ) -> Iterator[bytes]:
+        """Like `scan`, but yields only the keys, and the node reads no value."""
+        build_scan = partial(proto.Scan, read_committed=read_committed, keys_only=True)
+        for page in self._scan_pages(build_scan, start_key, end_key, limit, reverse=reverse):
+            yield from (row.key for row in page.rows)
+
     def _scan_pages(
         self,
         build_scan: Callable[..., proto.Scan],

@@ -15,7 +15,6 @@ from xalog._errors import create_unavailable, extract_error
 from xalog.v1 import xalog_pb2 as proto
 
 _MAX_REQUEST_SIZE = 72 << 20
-_FIELDS_PROTOCOL_VERSION = 2
 # A node rolls back the active branches of a connection that has been silent for 2.5 s.
 _HEARTBEAT_INTERVAL = 1.0
 TIMEOUT_ERROR = create_unavailable("no response within the request timeout")
@@ -81,13 +80,15 @@ class Stream:
         if size > _MAX_REQUEST_SIZE:
             return f"request size {size} exceeds the limit of {_MAX_REQUEST_SIZE} bytes"
         # An older node would ignore the ranges of a get, and return the whole value.
-        if self.protocol_version < _FIELDS_PROTOCOL_VERSION and any(
-            operation.HasField("update") or operation.get.ranges
+        if self.protocol_version < 2 and any(
+            operation.WhichOneof("kind") in ("update", "delete_range", "estimate_range")
+            or operation.get.ranges
+            or operation.scan.keys_only
             for operation in itertools.chain(request.execute.operations, request.read.operations)
         ):
             return (
-                f"it has protocol version {self.protocol_version}, and field updates and ranged gets "
-                f"require {_FIELDS_PROTOCOL_VERSION}; upgrade every member"
+                f"it has protocol version {self.protocol_version}, and range deletes, estimates, "
+                "keys-only scans, field updates and ranged gets require 2; upgrade every member"
             )
         return None
 

@@ -92,6 +92,7 @@ pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
         Kind::Scan(scan) if scan.read_committed => return None,
         // These share a key with each other, unless the node finds that their bytes or bounds conflict.
         Kind::Increment(_) | Kind::Update(_) => return None,
+        Kind::DeleteRange(_) | Kind::EstimateRange(_) => return None,
         Kind::Get(get) if !get.ranges.is_empty() && !get.for_update => return None,
         Kind::Get(get) => (&get.key[..], !get.for_update),
         Kind::Put(put) => (&put.key[..], false),

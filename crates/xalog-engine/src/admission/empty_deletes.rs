@@ -6,7 +6,10 @@ use std::sync::Arc;
 use xalog_proto::{Completion, ErrorCode, ExecuteRequest, Operation, operation::Kind};
 
 use crate::{
-    format::{keys::to_row_key, records::ReplacedValue},
+    format::{
+        keys::{KeyRange, to_row_key},
+        records::ReplacedValue,
+    },
     node::Node,
     reads::ReadPriority,
     request_error::RequestError,
@@ -43,10 +46,21 @@ impl Node {
         priority: &mut ReadPriority,
     ) -> Result<(), RequestError> {
         for operation in operations {
-            let Some(Kind::Delete(delete)) = &operation.kind else { continue };
-            let key = to_row_key(&delete.key);
-            let lookup =
-                self.run_read(priority, move |node, mode| Ok(node.state.index.get(&key, mode)?)).await;
+            let lookup = match &operation.kind {
+                Some(Kind::Delete(delete)) => {
+                    let key = to_row_key(&delete.key);
+                    self.run_read(priority, move |node, mode| Ok(node.state.index.get(&key, mode)?)).await
+                }
+                Some(Kind::DeleteRange(delete)) => {
+                    let (start_key, end_key) = delete.keys.clone().unwrap_or_default().compute_bounds();
+                    let KeyRange { start, end } = KeyRange::from_user_keys(&start_key, &end_key);
+                    let page = self.run_read(priority, move |node, mode| {
+                        Ok(node.state.index.scan(&start, &end, 1, mode)?)
+                    });
+                    page.await.map(|mut page| page.entries.pop().map(|(_, entry)| entry))
+                }
+                _ => continue,
+            };
             let Ok(entry) = lookup else { return Ok(()) };
             if entry.and_then(|entry| ReplacedValue::from_value(entry.value)).is_some() {
                 return Ok(());

@@ -6,6 +6,8 @@ mod fields;
 mod lock_wait;
 mod log_order_scan;
 mod pending_operations;
+mod range_delete;
+mod range_estimate;
 mod restartable_read;
 mod scan;
 mod scan_locks;
@@ -20,14 +22,15 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use xalog_index::{Entry, Generation, Key, MAX_PREFETCHED_KEY_COUNT};
 use xalog_proto::{
-    Add, Check, ErrorCode, FieldOperation, Get, Operation, OperationResult, field_operation, operation::Kind,
+    Add, Check, ErrorCode, FieldOperation, Get, KeySelection, Operation, OperationResult, field_operation,
+    operation::Kind,
 };
 
 use crate::{
     admission::estimate_field_memory,
     format::{
         branch_id::BranchId,
-        keys::{describe_key, to_row_key},
+        keys::{KeyRange, describe_key, to_row_key},
         records::ReplacedValue,
     },
     locks::{
@@ -47,6 +50,11 @@ use crate::{
 
 /// The memory that a request takes until it is answered, without the values that it reads.
 pub fn estimate_request_memory(operations: &[Operation]) -> usize {
+    let get_selection_size = |keys: &Option<KeySelection>| {
+        keys.as_ref().map_or(0, |keys| {
+            size_of_val(keys) + keys.start_key.len() + keys.end_key.len() + keys.prefix.len()
+        })
+    };
     let get_size = |operation: &Operation| match &operation.kind {
         Some(Kind::Get(get)) => get.key.len() + size_of_val(&get.ranges[..]),
         Some(Kind::Put(put)) => put.key.len() + put.value.len(),
@@ -67,6 +75,8 @@ pub fn estimate_request_memory(operations: &[Operation]) -> usize {
             let cursor_length = scan.log_order.as_ref().map_or(0, |request| request.cursor.len());
             scan.start_key.len() + scan.end_key.len() + cursor_length
         }
+        Some(Kind::DeleteRange(delete)) => get_selection_size(&delete.keys),
+        Some(Kind::EstimateRange(estimate)) => get_selection_size(&estimate.keys),
         None => 0,
     };
     let overhead = size_of::<Operation>() + size_of::<OperationResult>();
@@ -184,6 +194,8 @@ impl<'a> OperationExecutor<'a> {
             Kind::Increment(increment) => Box::pin(self.run_increment(increment)).await.map(|()| None)?,
             Kind::Check(check) => self.run_check(check).await.map(|()| None)?,
             Kind::Scan(scan) => return Box::pin(self.run_scan(scan)).await,
+            Kind::DeleteRange(delete) => return Box::pin(self.run_delete_range(*delete)).await,
+            Kind::EstimateRange(estimate) => return Box::pin(self.run_estimate_range(*estimate)).await,
         };
         Ok(OperationResult { value, ..OperationResult::default() })
     }
@@ -425,6 +437,23 @@ impl<'a> OperationExecutor<'a> {
     fn check_key(&self, user_key: &[u8]) -> Result<Key, RequestError> {
         RequestError::check_limit("key length", user_key.len(), self.node.options.limits.max_key_bytes)?;
         Ok(to_row_key(user_key))
+    }
+
+    /// The result's `start` may exceed its `end`, if the prefix lies outside the bounds.
+    fn check_selection(&self, keys: &KeySelection) -> Result<KeyRange, RequestError> {
+        // A resume key is one byte longer than the row before it.
+        let max_length = self.node.options.limits.max_key_bytes + 1;
+        RequestError::check_limit("start_key length", keys.start_key.len(), max_length)?;
+        RequestError::check_limit("end_key length", keys.end_key.len(), max_length)?;
+        RequestError::check_limit("prefix length", keys.prefix.len(), max_length)?;
+        if !keys.end_key.is_empty() && keys.end_key < keys.start_key {
+            let [start, end] = [&keys.start_key, &keys.end_key].map(|key| describe_key(&to_row_key(key)));
+            return Err(RequestError::from_invalid_argument(format!(
+                "end_key {end} is below start_key {start}"
+            )));
+        }
+        let (start_key, end_key) = keys.compute_bounds();
+        Ok(KeyRange::from_user_keys(&start_key, &end_key))
     }
 
     /// `mode` locks the whole row.

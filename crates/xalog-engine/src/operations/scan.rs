@@ -14,7 +14,7 @@ use crate::{
         OperationExecutor,
         log_order_scan::MAX_CURSOR_OVERHEAD,
         scan_plan::{ScanPlan, ScanQuery},
-        scan_values::PlannedRow,
+        scan_values::{PlannedRow, build_key_rows},
         snapshot_read::Selection,
     },
     request_error::RequestError,
@@ -36,8 +36,12 @@ impl OperationExecutor<'_> {
             direction: if scan.reverse { Direction::Descending } else { Direction::Ascending },
             row_limit: if scan.limit == 0 { usize::MAX } else { scan.limit as usize },
             byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
+            keys_only: scan.keys_only,
         };
         if let Some(request) = scan.log_order {
+            if scan.keys_only {
+                return Err(RequestError::from_invalid_argument("keys_only excludes log_order"));
+            }
             let max_cursor_length = max_bound_length + MAX_CURSOR_OVERHEAD;
             RequestError::check_limit("cursor length", request.cursor.len(), max_cursor_length)?;
             return Box::pin(self.scan_in_log_order(scan.snapshot_id, query, &request.cursor)).await;
@@ -53,7 +57,7 @@ impl OperationExecutor<'_> {
                 true => self.plan_committed_scan(&query, scan.last_committed).await?,
                 false => self.plan_locked_scan(&query).await?,
             };
-            if let Some(result) = self.execute_plan(plan).await? {
+            if let Some(result) = self.execute_plan(plan, scan.keys_only).await? {
                 unlocked_generation.inspect(|generation| self.cover_repeated_lookups(*generation));
                 return Ok(result);
             }
@@ -62,10 +66,18 @@ impl OperationExecutor<'_> {
 
     /// Returns `None` if a planned row was deleted and its value cleaned, which only a lock prevents.
     /// The other rows would not reach the scan's limit.
-    async fn execute_plan(&mut self, plan: ScanPlan) -> Result<Option<OperationResult>, RequestError> {
+    async fn execute_plan(
+        &mut self,
+        plan: ScanPlan,
+        keys_only: bool,
+    ) -> Result<Option<OperationResult>, RequestError> {
         self.durable_at = self.durable_at.max(plan.max_version);
         let resume_key = plan.get_user_resume_key();
-        let Some(rows) = self.read_planned_rows(plan.rows).await? else { return Ok(None) };
+        let rows = match keys_only {
+            true => Some(build_key_rows(plan.rows.iter().map(|(key, _)| key))),
+            false => self.read_planned_rows(plan.rows).await?,
+        };
+        let Some(rows) = rows else { return Ok(None) };
         self.add_scan_result(rows.len(), plan.byte_count)?;
         Ok(Some(OperationResult {
             rows,

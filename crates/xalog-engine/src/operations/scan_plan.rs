@@ -22,6 +22,7 @@ pub struct ScanQuery {
     pub row_limit: usize,
     /// The row that reaches this size is the last.
     pub byte_limit: usize,
+    pub keys_only: bool,
 }
 
 /// The rows that a scan would return, without their values.
@@ -45,7 +46,7 @@ pub struct ScanPlan {
 impl ScanPlan {
     #[inline]
     pub fn add_row(&mut self, query: &ScanQuery, row: PlannedRow, value_length: usize) {
-        self.byte_count += row.0.len() + value_length + ROW_OVERHEAD;
+        self.byte_count += row.0.len() + if query.keys_only { 0 } else { value_length } + ROW_OVERHEAD;
         self.heap_bytes += row.0.get_heap_bytes();
         if self.rows.len() + 1 == query.row_limit || self.byte_count >= query.byte_limit {
             self.resume_key = Some(query.direction.get_bound_after(&row.0));
@@ -75,7 +76,13 @@ impl ScanPlan {
 impl ScanQuery {
     pub fn for_key(key: Key) -> Self {
         let range = KeyRange { end: to_successor(&key), start: key };
-        Self { range, direction: Direction::Ascending, row_limit: usize::MAX, byte_limit: usize::MAX }
+        Self {
+            range,
+            direction: Direction::Ascending,
+            row_limit: usize::MAX,
+            byte_limit: usize::MAX,
+            keys_only: false,
+        }
     }
 
     pub fn get_covered_range(&self, plan: &ScanPlan) -> KeyRange {

@@ -22,6 +22,14 @@ use crate::{
 /// The entry is `None` for a row that the branch itself wrote.
 pub type PlannedRow = (Key, Option<Entry>);
 
+/// Rows with empty values, whose keys share one buffer.
+pub fn build_key_rows<'a>(keys: impl Iterator<Item = &'a Key> + Clone) -> Vec<KeyValue> {
+    let mut bytes = Vec::with_capacity(keys.clone().map(|key| key.len()).sum());
+    keys.clone().for_each(|key| bytes.extend_from_slice(to_user_key(key)));
+    let mut bytes = Bytes::from(bytes);
+    keys.map(|key| KeyValue { key: bytes.split_to(to_user_key(key).len()), value: Bytes::new() }).collect()
+}
+
 /// Where a row's checksum and value are in the log.
 struct StoredValue {
     segment: u64,

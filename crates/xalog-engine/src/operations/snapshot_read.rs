@@ -20,6 +20,7 @@ use crate::{
     operations::{
         OperationExecutor,
         scan_plan::{ScanPlan, ScanQuery},
+        scan_values::build_key_rows,
     },
     reads::ReadPriority,
     request_error::RequestError,
@@ -192,22 +193,35 @@ impl OperationExecutor<'_> {
         self.durable_at = self.durable_at.max(observations.durable_at);
 
         let scan = Arc::new(scan);
+        let rows = match read.query.keys_only {
+            true => build_key_rows(scan.rows.iter().map(|(key, _)| key)),
+            false => self.read_snapshot_rows(&read, &scan, adds).await?,
+        };
+        self.add_scan_result(rows.len(), scan.byte_count)?;
+        Ok(OperationResult {
+            rows,
+            resume_key: scan.get_user_resume_key(),
+            has_undecided_write: observations.has_undecided_write,
+            ..OperationResult::default()
+        })
+    }
+
+    async fn read_snapshot_rows(
+        &mut self,
+        read: &Arc<SnapshotRead>,
+        scan: &Arc<ScanPlan>,
+        adds: Vec<(usize, Vec<ReservedAdd>)>,
+    ) -> Result<Vec<KeyValue>, RequestError> {
         let shared_scan = scan.clone();
         let read_rows = move |_: &SnapshotRead, node: &Node, mode| {
             ValueReader { is_for_snapshot: true, ..node.get_value_reader() }
                 .read_rows(&shared_scan.rows, mode)
         };
-        let mut rows = self.run_in_snapshot(&read, scan.byte_count, read_rows).await?;
+        let mut rows = self.run_in_snapshot(read, scan.byte_count, read_rows).await?;
         for (index, row_adds) in adds {
             rows[index] = Some(apply_adds(&scan.rows[index].0, rows[index].take(), &row_adds)?);
         }
-        self.add_scan_result(rows.len(), scan.byte_count)?;
-        Ok(OperationResult {
-            rows: rows.into_iter().map(|row| row.expect("a snapshot's value does not move")).collect(),
-            resume_key: scan.get_user_resume_key(),
-            has_undecided_write: observations.has_undecided_write,
-            ..OperationResult::default()
-        })
+        Ok(rows.into_iter().map(|row| row.expect("a snapshot's value does not move")).collect())
     }
 
     /// A scan always leaves the request's thread, where a page would delay other requests. The current index

@@ -23,7 +23,7 @@ impl WriteKind {
         let classify = |operation: &Operation| match &operation.kind {
             Some(Kind::Put(_) | Kind::Add(_) | Kind::Increment(_)) => Some(Self::StoresValues),
             Some(Kind::Update(update)) if update.has_add() => Some(Self::StoresValues),
-            Some(Kind::Delete(_)) => Some(Self::DeletesRows),
+            Some(Kind::Delete(_) | Kind::DeleteRange(_)) => Some(Self::DeletesRows),
             _ => None,
         };
         operations.iter().filter_map(classify).min_by_key(|kind| *kind as u8).unwrap_or(Self::FreesNothing)
@@ -36,7 +36,7 @@ impl WriteKind {
             |key: &KeyState| key.write.is_some() && (is_small || key.committed.flatten().is_some());
         if workspace.has_puts() {
             Self::StoresValues
-        } else if workspace.keys.values().any(is_delete) {
+        } else if workspace.has_range_delete || workspace.keys.values().any(is_delete) {
             Self::DeletesRows
         } else {
             Self::FreesNothing

@@ -74,6 +74,8 @@ pub struct Workspace {
     /// Bytes of keys and values, for the branch size limit.
     pub byte_count: usize,
     pub operation_count: usize,
+    /// A full volume admits a batch without rows like the delete of an absent row, because later batches may have some.
+    pub has_range_delete: bool,
     /// The token that the next request must present. `None` while a request is running.
     pub token: Option<[u8; 16]>,
     /// Its locks were released or handed over, so a request that is still running must take no more.

@@ -10,7 +10,7 @@ use std::{hash::BuildHasher, sync::Arc};
 use foldhash::fast::FixedState;
 use xalog_access::{Denial, KeyAccess, Ownership, Permissions, Subject};
 use xalog_proto::{
-    ErrorCode, IMPORT_FORMAT_ID, Operation, ReleaseOutcomesRequest, Request, Response, Xid,
+    ErrorCode, IMPORT_FORMAT_ID, KeySelection, Operation, ReleaseOutcomesRequest, Request, Response, Xid,
     find_owner_series, operation::Kind,
 };
 
@@ -47,11 +47,17 @@ pub fn authorize_operations(permissions: &Permissions, operations: &[Operation])
     let check_key = |is_write, key: &[u8]| {
         permissions.check_key(if is_write { KeyAccess::Write } else { KeyAccess::Read }, key)
     };
+    let check_selection = |access, keys: &Option<KeySelection>| {
+        let (start_key, end_key) = keys.as_ref().map(KeySelection::compute_bounds).unwrap_or_default();
+        permissions.check_range_access(access, &start_key, &end_key)
+    };
     for (index, operation) in operations.iter().enumerate() {
         let result = match &operation.kind {
             Some(Kind::Get(get)) => check_key(get.for_update, &get.key),
             Some(Kind::Check(check)) => check_key(false, &check.key),
             Some(Kind::Scan(scan)) => permissions.check_range(&scan.start_key, &scan.end_key),
+            Some(Kind::EstimateRange(estimate)) => check_selection(KeyAccess::Read, &estimate.keys),
+            Some(Kind::DeleteRange(delete)) => check_selection(KeyAccess::Write, &delete.keys),
             Some(Kind::Put(put)) => check_key(true, &put.key),
             Some(Kind::Delete(delete)) => check_key(true, &delete.key),
             Some(Kind::Add(add)) => check_key(true, &add.key),

@@ -3,7 +3,9 @@
 use std::{mem::take, sync::Arc};
 
 use xalog_log::LargePayload;
-use xalog_proto::{BranchState, Completion, ExecuteRequest, ExecuteResponse, OperationResult, Response};
+use xalog_proto::{
+    BranchState, Completion, ExecuteRequest, ExecuteResponse, OperationResult, Response, operation::Kind,
+};
 
 use crate::{
     admission::request_size::RequestCharge,
@@ -46,6 +48,16 @@ impl<'a> ExecuteCall<'a> {
         }
         if request.bind_to_stream && origin.liveness.is_none() {
             return Err(RequestError::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
+        }
+        let is_batch = request.operations.len() == 1
+            && request.branch_token.is_empty()
+            && completion == Completion::Commit;
+        if !is_batch
+            && request.operations.iter().any(|operation| matches!(operation.kind, Some(Kind::DeleteRange(_))))
+        {
+            return Err(RequestError::from_invalid_argument(
+                "DeleteRange must be the only operation of a branch's first request, with COMPLETION_COMMIT",
+            ));
         }
         let wait_parameters = WaitParameters::for_execute(&request);
         Ok(Self { request, origin, id, new_id, completion, wait_parameters })

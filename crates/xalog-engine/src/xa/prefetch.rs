@@ -22,7 +22,7 @@ pub fn find_key_use(operation: &Operation, limits: &Limits) -> Option<(Key, KeyU
         Kind::Check(check) => (&check.key, KeyUse::GetValue),
         Kind::Put(put) => (&put.key, KeyUse::GetEntry),
         Kind::Delete(delete) => (&delete.key, KeyUse::GetEntry),
-        Kind::Get(_) | Kind::Scan(_) => return None,
+        Kind::Get(_) | Kind::Scan(_) | Kind::DeleteRange(_) | Kind::EstimateRange(_) => return None,
     };
     (key.len() <= limits.max_key_bytes).then(|| (to_row_key(key), key_use))
 }

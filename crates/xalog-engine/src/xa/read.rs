@@ -42,9 +42,10 @@ impl Node {
         request: ReadRequest,
         origin: RequestOrigin<'_>,
     ) -> Result<Reply, RequestError> {
-        let is_read = |kind: &Option<Kind>| matches!(kind, Some(Kind::Get(_) | Kind::Scan(_)));
+        let is_read =
+            |kind: &Option<Kind>| matches!(kind, Some(Kind::Get(_) | Kind::Scan(_) | Kind::EstimateRange(_)));
         if let Some(index) = request.operations.iter().position(|operation| !is_read(&operation.kind)) {
-            return Err(RequestError::from_invalid_argument("Read accepts only Get and Scan")
+            return Err(RequestError::from_invalid_argument("Read accepts only Get, Scan and EstimateRange")
                 .with_operation_index(index));
         }
         self.prefetch_operations(None, &request.operations);

@@ -91,6 +91,7 @@ fn write_request(formatter: &mut Formatter<'_>, request: &Request) -> fmt::Resul
             let expected = format_value(check.expected_value.as_deref());
             write!(formatter, " check({}, {expected})", check.key.escape_ascii())
         }
+        Kind::DeleteRange(_) | Kind::EstimateRange(_) => write!(formatter, " {kind:?}"),
         Kind::Scan(scan) => {
             let (start_key, end_key) = (scan.start_key.escape_ascii(), scan.end_key.escape_ascii());
             let name = if scan.reverse { "scan_reverse" } else { "scan" };

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::time::Instant;
 use xalog_proto::{
     BranchState, Completion, Error, ErrorCode, ExecuteRequest, ExecuteResponse, GetBranchResponse,
-    HeuristicBranch, InDoubtBranch, Request, Response,
+    HeuristicBranch, InDoubtBranch, Operation, Request, Response, operation::Kind,
 };
 
 use super::{
@@ -25,7 +25,12 @@ impl Model {
         match (&call.request, response) {
             (_, Response::Error(error)) => self.check_branch_error(call, index, error),
             (Request::Execute(request), Response::Execute(response)) => {
-                self.check_execute(call, index, request, response)
+                match request.operations.first().and_then(|operation| operation.kind.as_ref()) {
+                    Some(Kind::DeleteRange(delete)) => {
+                        self.check_range_delete(call, index, request, delete, response)
+                    }
+                    _ => self.check_execute(call, index, request, response),
+                }
             }
             (Request::Prepare(request), Response::Prepare(response)) => {
                 ensure!(
@@ -125,7 +130,7 @@ impl Model {
         Ok(())
     }
 
-    fn check_execute(
+    pub(super) fn check_execute(
         &mut self,
         call: &Call,
         index: usize,
@@ -249,6 +254,9 @@ impl Model {
         error: &Error,
     ) -> Result<()> {
         if error.code() == ErrorCode::LockConflict {
+            let is_range_delete =
+                |operation: &Operation| matches!(operation.kind, Some(Kind::DeleteRange(_)));
+            ensure!(!request.operations.iter().any(is_range_delete), "a range delete must skip a locked key");
             ensure!(
                 call.is_contended || call.has_concurrent_increment,
                 "no other request or branch held a conflicting lock"

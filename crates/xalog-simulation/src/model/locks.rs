@@ -80,6 +80,19 @@ impl Lock {
                 (&update.key, mode, update.fields.iter().map(Field::from_operation).collect())
             }
             Kind::Add(add) => (&add.key, LockMode::Exclusive, Vec::new()),
+            // The keys that it may lock. Its reply is checked as the deletes that it reports.
+            Kind::DeleteRange(delete) => {
+                let (start_key, end_key) = delete.keys.clone().unwrap_or_default().compute_bounds();
+                let end_key = resume_key.cloned().unwrap_or(end_key);
+                return Self {
+                    start_key,
+                    end_key,
+                    mode: LockMode::Exclusive,
+                    fields: Vec::new(),
+                    is_scan: true,
+                };
+            }
+            Kind::EstimateRange(_) => unreachable!("the workload sends no estimate"),
             Kind::Scan(scan) => {
                 let (start_key, end_key) = match resume_key {
                     Some(key) if scan.reverse => (key, &scan.end_key),

@@ -130,6 +130,18 @@ impl Rows {
         self.get_value_at(key, Step::MAX)
     }
 
+    /// The keys whose present rows had voted by `step`, or have existed ever since.
+    pub fn list_keys_present_since(&self, step: Step) -> impl Iterator<Item = &Vec<u8>> {
+        let is_present = move |versions: &[Version]| {
+            versions
+                .iter()
+                .rev()
+                .take_while(|version| version.value.is_some())
+                .any(|version| version.vote_step <= step)
+        };
+        self.0.iter().filter(move |(_, versions)| is_present(versions)).map(|(key, _)| key)
+    }
+
     /// Keeps only the newest version of each row whose commit survived a crash.
     pub fn discard_lost_versions(&mut self, has_survived: impl Fn(Fact) -> bool) {
         for versions in self.0.values_mut() {
@@ -360,8 +372,12 @@ impl<'a> Evaluation<'a> {
             Kind::Increment(_) => list_increments(operation)
                 .into_iter()
                 .try_for_each(|(id, increment)| self.run_increment(id, increment))?,
+            Kind::DeleteRange(_) | Kind::EstimateRange(_) => return Err(ErrorCode::Unspecified),
             Kind::Scan(scan) => {
                 result.rows = self.scan_rows(&lock, &reported.rows)?;
+                if scan.keys_only {
+                    result.rows.iter_mut().for_each(|row| row.value.clear());
+                }
                 if scan.reverse {
                     result.rows.reverse();
                 }

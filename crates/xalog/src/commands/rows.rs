@@ -1,5 +1,7 @@
 //! `get`, `put`, `increment`, `update`, `delete` and `scan`.
 
+pub mod ranges;
+
 use std::{
     ffi::OsString,
     fmt::Display,
@@ -70,7 +72,12 @@ impl RowArguments {
         }
     }
 
-    fn format_json_row(&self, key: &[u8], value: RowValue, has_undecided_write: bool) -> serde_json::Value {
+    fn format_json_row(
+        &self,
+        key: &[u8],
+        value: Option<RowValue>,
+        has_undecided_write: bool,
+    ) -> serde_json::Value {
         let mut row = if has_undecided_write { json!({ "has_undecided_write": true }) } else { json!({}) };
         let mut insert_bytes = |name: &str, bytes: &[u8]| {
             if self.hex {
@@ -81,8 +88,9 @@ impl RowArguments {
         };
         insert_bytes("key", key);
         match value {
-            RowValue::Bytes(bytes) => insert_bytes("value", bytes),
-            RowValue::Counter(number) => row["value"] = number.into(),
+            Some(RowValue::Bytes(bytes)) => insert_bytes("value", bytes),
+            Some(RowValue::Counter(number)) => row["value"] = number.into(),
+            None => {}
         }
         row
     }
@@ -201,7 +209,7 @@ pub async fn run_get(arguments: GetArguments) -> anyhow::Result<()> {
     }
     let value = RowValue::parse_value(&key, &value, counter)?;
     Ok(print_line(if json {
-        row.format_json_row(&key, value, result.has_undecided_write).to_string()
+        row.format_json_row(&key, Some(value), result.has_undecided_write).to_string()
     } else {
         row.format_value(value)
     })?)
@@ -312,16 +320,26 @@ pub async fn run_update(UpdateArguments { key, checks, adds, row }: UpdateArgume
     row.run_write(operation::update(row.parse_bytes(&key)?, fields)).await
 }
 
-/// Delete a key and commit in one phase
+/// Delete a key and commit in one phase, or delete the rows of a prefix or a range
+///
+/// A prefix or range is deleted in many small transactions, so it is not atomic. Keys that are locked or in doubt are
+/// skipped and named, with exit status 5. After any interruption, run the command again.
 #[derive(Args)]
+#[command(group = clap::ArgGroup::new("target").args(["key", "prefix", "end"]).multiple(true).required(true))]
 pub struct DeleteArguments {
-    key: OsString,
+    #[arg(conflicts_with_all = ["prefix", "start", "end", "yes", "dry_run", "json"])]
+    key: Option<OsString>,
+    #[command(flatten)]
+    range: ranges::RangeDeleteArguments,
     #[command(flatten)]
     row: RowArguments,
 }
 
-pub async fn run_delete(DeleteArguments { key, row }: DeleteArguments) -> anyhow::Result<()> {
-    row.run_write(operation::delete(row.parse_bytes(&key)?)).await
+pub async fn run_delete(DeleteArguments { key, range, row }: DeleteArguments) -> anyhow::Result<()> {
+    match key {
+        Some(key) => row.run_write(operation::delete(row.parse_bytes(&key)?)).await,
+        None => ranges::run_range_delete(range, row).await,
+    }
 }
 
 /// Print the committed rows in [START_KEY, END_KEY), as key, tab, value
@@ -342,6 +360,9 @@ pub struct ScanArguments {
     /// Print the values, which must all be 8-byte counters, as decimal numbers
     #[arg(long)]
     counter: bool,
+    /// Print only the keys, and read no value
+    #[arg(long, conflicts_with = "counter")]
+    keys_only: bool,
     /// Print the rows in descending order, from the highest key below END_KEY
     #[arg(long)]
     reverse: bool,
@@ -382,6 +403,7 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
         prefix,
         limit,
         counter,
+        keys_only,
         reverse,
         read_committed,
         last_committed,
@@ -398,7 +420,8 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
     let client = row.connection.create_client()?;
     let mut output = io::BufWriter::new(io::stdout());
     let mut remaining_count = limit.unwrap_or(u64::MAX);
-    let mut scan = Scan { start_key, end_key, reverse, read_committed, last_committed, ..Scan::default() };
+    let mut scan =
+        Scan { start_key, end_key, keys_only, reverse, read_committed, last_committed, ..Scan::default() };
     let mut has_warned = false;
     while remaining_count > 0 {
         scan.limit = remaining_count.min(SCAN_PAGE_ROW_COUNT) as u32;
@@ -407,11 +430,17 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
             eprintln!("{UNDECIDED_WRITE_WARNING}");
         }
         for entry in &page.rows {
-            let value = RowValue::parse_value(&entry.key, &entry.value, counter)?;
+            let value = if keys_only {
+                None
+            } else {
+                Some(RowValue::parse_value(&entry.key, &entry.value, counter)?)
+            };
             if json {
                 writeln!(output, "{}", row.format_json_row(&entry.key, value, page.has_undecided_write))?;
-            } else {
+            } else if let Some(value) = value {
                 writeln!(output, "{}\t{}", row.format_bytes(&entry.key), row.format_value(value))?;
+            } else {
+                writeln!(output, "{}", row.format_bytes(&entry.key))?;
             }
         }
         remaining_count = remaining_count.saturating_sub(page.rows.len() as u64);

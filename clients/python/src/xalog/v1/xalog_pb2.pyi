@@ -221,7 +221,7 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., expected_value: _Optional[bytes] = ...) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse", "last_committed", "snapshot_id", "log_order")
+    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse", "last_committed", "snapshot_id", "log_order", "keys_only")
     START_KEY_FIELD_NUMBER: _ClassVar[int]
     END_KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -230,6 +230,7 @@ class Scan(_message.Message):
     LAST_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
     LOG_ORDER_FIELD_NUMBER: _ClassVar[int]
+    KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
     start_key: bytes
     end_key: bytes
     limit: int
@@ -238,7 +239,8 @@ class Scan(_message.Message):
     last_committed: bool
     snapshot_id: int
     log_order: LogOrderRequest
-    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ..., last_committed: _Optional[bool] = ..., snapshot_id: _Optional[int] = ..., log_order: _Optional[_Union[LogOrderRequest, _Mapping]] = ...) -> None: ...
+    keys_only: bool
+    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ..., last_committed: _Optional[bool] = ..., snapshot_id: _Optional[int] = ..., log_order: _Optional[_Union[LogOrderRequest, _Mapping]] = ..., keys_only: _Optional[bool] = ...) -> None: ...
 
 class LogOrderRequest(_message.Message):
     __slots__ = ("cursor",)
@@ -254,8 +256,46 @@ class LogOrderResult(_message.Message):
     requires_key_order: bool
     def __init__(self, next_cursors: _Optional[_Iterable[bytes]] = ..., requires_key_order: _Optional[bool] = ...) -> None: ...
 
+class KeySelection(_message.Message):
+    __slots__ = ("start_key", "end_key", "prefix")
+    START_KEY_FIELD_NUMBER: _ClassVar[int]
+    END_KEY_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    start_key: bytes
+    end_key: bytes
+    prefix: bytes
+    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., prefix: _Optional[bytes] = ...) -> None: ...
+
+class DeleteRange(_message.Message):
+    __slots__ = ("keys", "limit", "returns_keys")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    RETURNS_KEYS_FIELD_NUMBER: _ClassVar[int]
+    keys: KeySelection
+    limit: int
+    returns_keys: bool
+    def __init__(self, keys: _Optional[_Union[KeySelection, _Mapping]] = ..., limit: _Optional[int] = ..., returns_keys: _Optional[bool] = ...) -> None: ...
+
+class EstimateRange(_message.Message):
+    __slots__ = ("keys",)
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    keys: KeySelection
+    def __init__(self, keys: _Optional[_Union[KeySelection, _Mapping]] = ...) -> None: ...
+
+class RangeSummary(_message.Message):
+    __slots__ = ("row_count", "byte_count", "is_exact", "skipped_keys")
+    ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    IS_EXACT_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_KEYS_FIELD_NUMBER: _ClassVar[int]
+    row_count: int
+    byte_count: int
+    is_exact: bool
+    skipped_keys: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, row_count: _Optional[int] = ..., byte_count: _Optional[int] = ..., is_exact: _Optional[bool] = ..., skipped_keys: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
 class Operation(_message.Message):
-    __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment", "update")
+    __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment", "update", "delete_range", "estimate_range")
     GET_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -264,6 +304,8 @@ class Operation(_message.Message):
     SCAN_FIELD_NUMBER: _ClassVar[int]
     INCREMENT_FIELD_NUMBER: _ClassVar[int]
     UPDATE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_RANGE_FIELD_NUMBER: _ClassVar[int]
+    ESTIMATE_RANGE_FIELD_NUMBER: _ClassVar[int]
     get: Get
     put: Put
     delete: Delete
@@ -272,7 +314,9 @@ class Operation(_message.Message):
     scan: Scan
     increment: Increment
     update: Update
-    def __init__(self, get: _Optional[_Union[Get, _Mapping]] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., increment: _Optional[_Union[Increment, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ...) -> None: ...
+    delete_range: DeleteRange
+    estimate_range: EstimateRange
+    def __init__(self, get: _Optional[_Union[Get, _Mapping]] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., increment: _Optional[_Union[Increment, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., delete_range: _Optional[_Union[DeleteRange, _Mapping]] = ..., estimate_range: _Optional[_Union[EstimateRange, _Mapping]] = ...) -> None: ...
 
 class KeyValue(_message.Message):
     __slots__ = ("key", "value")
@@ -283,18 +327,20 @@ class KeyValue(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
 
 class OperationResult(_message.Message):
-    __slots__ = ("value", "rows", "resume_key", "has_undecided_write", "log_order")
+    __slots__ = ("value", "rows", "resume_key", "has_undecided_write", "log_order", "summary")
     VALUE_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     RESUME_KEY_FIELD_NUMBER: _ClassVar[int]
     HAS_UNDECIDED_WRITE_FIELD_NUMBER: _ClassVar[int]
     LOG_ORDER_FIELD_NUMBER: _ClassVar[int]
+    SUMMARY_FIELD_NUMBER: _ClassVar[int]
     value: bytes
     rows: _containers.RepeatedCompositeFieldContainer[KeyValue]
     resume_key: bytes
     has_undecided_write: bool
     log_order: LogOrderResult
-    def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ..., has_undecided_write: _Optional[bool] = ..., log_order: _Optional[_Union[LogOrderResult, _Mapping]] = ...) -> None: ...
+    summary: RangeSummary
+    def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ..., has_undecided_write: _Optional[bool] = ..., log_order: _Optional[_Union[LogOrderResult, _Mapping]] = ..., summary: _Optional[_Union[RangeSummary, _Mapping]] = ...) -> None: ...
 
 class ExecuteRequest(_message.Message):
     __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context", "transaction_age_ms", "remaining_time_ms", "bind_to_stream", "new_xid")

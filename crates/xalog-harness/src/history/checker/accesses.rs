@@ -292,6 +292,9 @@ impl<'h> Collector<'h, '_> {
                 }
                 Kind::Increment(increment) => access.increment = Some(convert_increment(increment)),
                 Kind::Update(_) => {}
+                Kind::DeleteRange(_) | Kind::EstimateRange(_) => {
+                    unimplemented!("the checker has no model of range deletes and estimates")
+                }
                 Kind::Scan(scan) => {
                     result.into_iter().for_each(|result| self.add_scan(node, kind, scan, result, &access))
                 }
@@ -424,7 +427,8 @@ pub fn get_lock_mode(kind: &Kind) -> LockMode {
         Kind::Get(get) if get.for_update => LockMode::Exclusive,
         Kind::Get(get) if get.read_committed => LockMode::ReadCommitted,
         Kind::Scan(scan) if scan.read_committed => LockMode::ReadCommitted,
-        Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) => LockMode::Exclusive,
+        Kind::EstimateRange(_) => LockMode::ReadCommitted,
+        Kind::Put(_) | Kind::Delete(_) | Kind::DeleteRange(_) | Kind::Add(_) => LockMode::Exclusive,
         Kind::Update(update) if !update.has_add() => LockMode::Shared,
         Kind::Increment(_) | Kind::Update(_) => LockMode::Escrow,
         Kind::Get(_) | Kind::Check(_) | Kind::Scan(_) => LockMode::Shared,

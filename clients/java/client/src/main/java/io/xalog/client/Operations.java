@@ -95,6 +95,7 @@ public final class Operations {
         Scan.Builder scan = Scan.newBuilder()
                 .setStartKey(ByteString.copyFrom(startKey))
                 .setLimit(limit)
+                .setKeysOnly(List.of(options).contains(ScanOption.KEYS_ONLY))
                 .setReverse(List.of(options).contains(ScanOption.REVERSE))
                 .setReadCommitted(List.of(options).contains(ScanOption.READ_COMMITTED));
         return Operation.newBuilder().setScan(scan.setEndKey(ByteString.copyFrom(endKey))).build();

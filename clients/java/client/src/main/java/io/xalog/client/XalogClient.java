@@ -76,6 +76,18 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         return new LastCommitted<>(reader.scan(startKey, endKey, limit, options), reader.isFlagged());
     }
 
+    /** Estimates the selected rows and their bytes from a sample of the index. It reads no value and takes no lock. */
+    public RangeEstimate estimateRange(KeyRange keys) {
+        return RangeEstimate.fetchEstimate(this, keys);
+    }
+
+    /** Deletes the selected rows in many small transactions, and skips locked keys; see {@link RangeDelete}. */
+    public RangeDelete deleteRange(KeyRange keys) {
+        RangeDelete delete = new RangeDelete(this, keys);
+        delete.run();
+        return delete;
+    }
+
     /** Creates a snapshot of this store alone; see {@link FleetSnapshot}. */
     public XalogSnapshot createSnapshot() {
         return FleetSnapshot.create(List.of(this)).getSnapshot(this);

@@ -460,8 +460,12 @@ public final class Branch extends XaBranch {
     }
 
     public Request startOnePhaseCommit() {
-        ExecuteRequest.Builder request = buildExecute(List.of()).setCompletion(Completion.COMPLETION_COMMIT);
-        return new Request(List.of(), true, () -> store.getStub().startExecute(request));
+        return startOnePhaseCommit(List.of());
+    }
+
+    private Request startOnePhaseCommit(List<Operation> operations) {
+        ExecuteRequest.Builder request = buildExecute(operations).setCompletion(Completion.COMPLETION_COMMIT);
+        return new Request(operations, true, () -> store.getStub().startExecute(request));
     }
 
     private Request startVote(boolean mayVoteReadOnly, ByteString context, boolean renames, boolean completesBranch) {
@@ -502,6 +506,11 @@ public final class Branch extends XaBranch {
 
     /** Unless it throws {@link OutcomeUnknownException}, a failure means that the branch is rolled back. */
     public void commitOnePhase() {
+        commitOnePhase(List.of());
+    }
+
+    /** Runs operations in the commit's request. Returns their results, or null if it took effect without a response. */
+    public List<OperationResult> commitOnePhase(List<Operation> operations) {
         OutcomeResolver.CommitTime commitTime = OutcomeResolver.CommitTime.now();
         TransactionAttempt.observeBranch(this);
         executionLock.lock();
@@ -511,9 +520,7 @@ public final class Branch extends XaBranch {
             if (token.isEmpty() && initialXid.getFormatId() != TransactionIds.LOCAL_FORMAT_ID) {
                 acquireDeferredLocks();
             }
-            if (!tryFinishEmpty()) {
-                startOnePhaseCommit().getResponse();
-            }
+            return operations.isEmpty() && tryFinishEmpty() ? List.of() : startOnePhaseCommit(operations).getResults();
         } catch (XalogException exception) {
             markRollbackOnly(exception);
             if (!isCompleting || exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE) {
@@ -524,6 +531,7 @@ public final class Branch extends XaBranch {
                 recordRollbackDecision();
                 throw exception;
             }
+            return null;
         } finally {
             executionLock.unlock();
         }

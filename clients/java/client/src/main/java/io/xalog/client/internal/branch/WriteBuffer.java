@@ -73,7 +73,7 @@ final class WriteBuffer {
             case PUT, DELETE, UPDATE -> true;
             case ADD -> !operation.getAdd().hasMinimum();
             case INCREMENT -> !operation.getIncrement().hasMinimum() && !operation.getIncrement().hasMaximum();
-            case GET, SCAN, CHECK, KIND_NOT_SET -> false;
+            case GET, SCAN, CHECK, DELETE_RANGE, ESTIMATE_RANGE, KIND_NOT_SET -> false;
         };
     }
 
@@ -106,9 +106,9 @@ final class WriteBuffer {
 
     private static boolean isWrite(Operation operation) {
         return switch (operation.getKindCase()) {
-            case PUT, DELETE, ADD, INCREMENT -> true;
+            case PUT, DELETE, DELETE_RANGE, ADD, INCREMENT -> true;
             case UPDATE -> operation.getUpdate().getFieldsList().stream().anyMatch(FieldOperation::hasAdd);
-            case GET, SCAN, CHECK, KIND_NOT_SET -> false;
+            case GET, SCAN, CHECK, ESTIMATE_RANGE, KIND_NOT_SET -> false;
         };
     }
 
@@ -133,7 +133,7 @@ final class WriteBuffer {
             case PUT -> operation.getPut().getKey();
             case DELETE -> operation.getDelete().getKey();
             case ADD -> operation.getAdd().getKey();
-            case INCREMENT, UPDATE, SCAN, CHECK, KIND_NOT_SET -> null;
+            case INCREMENT, UPDATE, SCAN, CHECK, DELETE_RANGE, ESTIMATE_RANGE, KIND_NOT_SET -> null;
         };
     }
 }

@@ -111,6 +111,9 @@ def test_node_of_protocol_version_1_gets_no_fields(mock_node, connect):
     client = connect(mock_node.endpoint, store_id="0" * 32)
     for send_request in (
         lambda: client.get_ranges(b"key", (0, 1)),
+        lambda: list(client.scan_keys()),
+        lambda: client.estimate_range(prefix=b"key"),
+        lambda: client.delete_range(prefix=b"key"),
         lambda: client.begin_transaction().get_ranges(b"key", (0, 1)),
         lambda: client.begin_transaction().update(b"key", xalog.FieldAdd(0, 1)),
     ):

@@ -119,7 +119,7 @@ async fn no_request_reaches_a_node_without_a_protocol_version() {
 
 #[tokio::test]
 async fn no_request_with_fields_reaches_an_older_successor() {
-    use xalog_client::operation::{add_to_field, get_ranges, update};
+    use xalog_client::operation::{add_to_field, get_ranges, scan, update, with_keys_only};
     let mut node = ScriptedNode::start();
     let options = ClientOptions { wait_for_ready: true, ..ClientOptions::default() };
     let client = Client::new(&node.endpoint, options).unwrap();
@@ -141,9 +141,10 @@ async fn no_request_with_fields_reaches_an_older_successor() {
     stream.answer_handshake(Response::GetStoreInfo(store_info)).await;
     assert_eq!(stream.receive_request().await.1, Request::Execute(create_execute("first")));
     let later_response = send_operation(update("key", [add_to_field(0, 1, None, None)]));
+    let keys_response = send_operation(with_keys_only(scan("a", "b", 0)));
     let _second_response = client.execute(create_execute("second"));
     assert_eq!(stream.receive_request().await.1, Request::Execute(create_execute("second")));
-    for response in [queued_response, later_response] {
+    for response in [queued_response, later_response, keys_response] {
         let error = response.await.unwrap_err();
         assert!(!error.is_retryable() && error.to_string().contains("ranged gets require 2"), "{error}");
     }

@@ -28,6 +28,7 @@ mod log_order_scans;
 mod memtable_limit;
 mod misplaced_blocks;
 mod operator_delay;
+mod range_deletes;
 mod read_errors;
 mod regressions;
 mod rename;

@@ -5,6 +5,7 @@ mod compaction;
 mod concurrency;
 mod faults;
 mod model;
+mod range_size;
 mod reads;
 mod repair;
 mod support;

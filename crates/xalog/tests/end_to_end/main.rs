@@ -14,6 +14,7 @@ mod names;
 mod offline;
 mod operations;
 mod path_arguments;
+mod range_deletes;
 mod salvage;
 mod serve;
 mod store_identity;

@@ -251,6 +251,10 @@ fn commands_work_within_the_prefixes_and_exit_with_4_outside() {
     for arguments in [
         &["put", "ports/1", "a"][..],
         &["delete", "inventory/1"],
+        &["delete", "--yes", "--prefix=ports/"],
+        &["delete", "--yes", "--start=billing/", "--end=c"],
+        &["estimate", "--prefix=inventory/"],
+        &["scan", "--keys-only"],
         &["get", "inventory/1"],
         &["scan"],
         &["changes"],
@@ -263,6 +267,8 @@ fn commands_work_within_the_prefixes_and_exit_with_4_outside() {
     assert_eq!(run_command(&["scan", "--prefix=billing/"]).assert_success().matches("billing/").count(), 2);
     run_command(&["export", "--prefix=billing/", export_path]).assert_success();
     assert_eq!(fs::read_to_string(export_path).unwrap().lines().count(), 2);
+    run_command(&["estimate", "--prefix=ports/"]).assert_success();
+    assert_eq!(run_command(&["delete", "--yes", "--json", "--prefix=billing/"]).parse_json()["row_count"], 2);
 }
 
 #[test]

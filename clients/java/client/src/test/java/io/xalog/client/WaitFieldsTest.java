@@ -69,6 +69,7 @@ class WaitFieldsTest {
             deleteKey.run();
             // Version 1 would ignore the ranges, and return the whole value.
             for (Operation operation : List.of(Operations.getRanges(new byte[1], Fields.range(0, 1)),
+                    Operations.scan(new byte[1], new byte[0], 0, ScanOption.KEYS_ONLY),
                     Operations.update(new byte[1], Fields.add(0, 1)))) {
                 message = assertThrows(XalogException.class, () -> client.beginTransaction().execute(operation))
                         .getMessage();

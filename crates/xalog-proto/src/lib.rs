@@ -91,13 +91,21 @@ impl Operation {
         }
     }
 
+    /// Whether it works on byte ranges of a value.
+    pub fn has_fields(&self) -> bool {
+        match &self.kind {
+            Some(operation::Kind::Get(get)) => !get.ranges.is_empty(),
+            kind => matches!(kind, Some(operation::Kind::Update(_))),
+        }
+    }
+
     /// Whether a node of [`GetStoreInfoResponse::protocol_version`] 1 would refuse it, or ignore a part of it.
     pub fn requires_version_2(&self) -> bool {
         use operation::Kind::*;
         match &self.kind {
-            Some(Update(_) | DeleteRange(_) | EstimateRange(_)) => true,
+            Some(DeleteRange(_) | EstimateRange(_)) => true,
+            Some(Get(_) | Update(_)) => self.has_fields(),
             Some(Scan(scan)) => scan.keys_only,
-            Some(Get(get)) => !get.ranges.is_empty(),
             Some(Put(_) | Delete(_) | Add(_) | Increment(_) | Check(_)) | None => false,
         }
     }

@@ -527,6 +527,9 @@ impl Stream for RequestStream {
                 }
                 if !state.is_stream_paced {
                     state.pacer.record_write(first_request_id, now);
+                    if state.requests.is_deferred(first_request_id) {
+                        state.pacer.discard_sample(first_request_id);
+                    }
                 }
             }
             if !state.is_stream_paced {

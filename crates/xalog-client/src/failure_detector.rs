@@ -125,15 +125,15 @@ impl Connection {
             if state.response_count != response_count || matches!(state.phase, Phase::Down(_)) {
                 (check_count, response_count) = (0, state.response_count);
             }
-            let has_pending_request = state.requests.get_pending_count() > 0;
-            check_count = check_count.saturating_add((check_count > 0 || has_pending_request).into());
+            let has_due_request = state.requests.has_due_request();
+            check_count = check_count.saturating_add((check_count > 0 || has_due_request).into());
             if check_count == MAX_CHECK_COUNT {
                 self.failure_detector.set_unresponsive(true);
                 state.requests.wake_pending_requests();
             }
             drop(state);
             // The other requests may all be waiting for locks, or may have timed out.
-            if check_count == PROBE_CHECK_COUNT || (check_count > PROBE_CHECK_COUNT && !has_pending_request) {
+            if check_count == PROBE_CHECK_COUNT || (check_count > PROBE_CHECK_COUNT && !has_due_request) {
                 self.send_probe();
             }
         }

@@ -1,11 +1,11 @@
 //! The requests between their call and the delivery of their response.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use foldhash::HashMap;
 use tokio::time::Instant;
 use xalog_platform::prefetch::prefetch_for_write;
-use xalog_proto::Request;
+use xalog_proto::{MAX_RESPONSE_DELAY, Request};
 
 use crate::{ClientError, response_codec::ReceivedMessage, response_set::Inbox, send_queue::SendQueue};
 
@@ -33,6 +33,8 @@ pub(crate) struct RequestTable {
     endpoint: Arc<str>,
     /// The requests that have not finished.
     pending: HashMap<u64, PendingRequest>,
+    /// The ID and the time of each recent request with `defers_response`, oldest first. It may have finished.
+    deferred: VecDeque<(u64, Instant)>,
     last_request_id: u64,
     /// Every ID below its first has been handed to a stream or has failed.
     pub unsent: SendQueue,
@@ -47,6 +49,7 @@ impl RequestTable {
         Self {
             endpoint,
             pending: HashMap::default(),
+            deferred: VecDeque::new(),
             last_request_id: HANDSHAKE_REQUEST_ID,
             unsent: SendQueue::default(),
             last_finished_id: HANDSHAKE_REQUEST_ID,
@@ -56,6 +59,18 @@ impl RequestTable {
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
+    }
+
+    /// Whether a request is pending, other than one whose response the node may still be deferring.
+    pub fn has_due_request(&self) -> bool {
+        let now = Instant::now();
+        let is_held =
+            |(id, time): &&(u64, Instant)| now - *time <= MAX_RESPONSE_DELAY && self.pending.contains_key(id);
+        self.pending.len() > self.deferred.iter().filter(is_held).count()
+    }
+
+    pub fn is_deferred(&self, request_id: u64) -> bool {
+        self.deferred.binary_search_by_key(&request_id, |(id, _)| *id).is_ok()
     }
 
     pub fn get_last_request_id(&self) -> u64 {
@@ -74,6 +89,10 @@ impl RequestTable {
             self.next_deadline = Some(pending.deadline);
         }
         self.last_request_id += 1;
+        if request.defers_response() {
+            while self.deferred.pop_front_if(|(id, _)| !self.pending.contains_key(id)).is_some() {}
+            self.deferred.push_back((self.last_request_id, Instant::now()));
+        }
         self.unsent.push_request(self.last_request_id, request, request_size);
         self.pending.insert(self.last_request_id, pending);
         is_earliest
@@ -156,5 +175,34 @@ impl RequestTable {
             self.remove_request(request_id).expect("the request was just listed").fail_request(error);
         }
         self.unsent.retain_requests(|request_id| self.pending.contains_key(&request_id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+    use xalog_proto::CommitRequest;
+
+    use super::*;
+    use crate::ResponseSet;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deferred_request_is_due_only_after_the_nodes_limit() {
+        for (defers_response, due_time) in
+            [(false, Duration::ZERO), (true, MAX_RESPONSE_DELAY + Duration::from_millis(1))]
+        {
+            let (mut table, start_time) = (RequestTable::new("node".into()), Instant::now());
+            let request = Request::Commit(CommitRequest { defers_response, ..Default::default() });
+            let (inbox, deadline) =
+                (ResponseSet::default().add_request(), start_time + Duration::from_secs(10));
+            let pending = PendingRequest { inbox, tag: 0, deadline, has_fields: false };
+            table.insert_request(&request, request.encoded_len(), pending);
+            while !table.has_due_request() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            assert_eq!((start_time.elapsed(), table.is_deferred(1)), (due_time, defers_response));
+        }
     }
 }

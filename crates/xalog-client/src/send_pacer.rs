@@ -27,6 +27,11 @@ impl SendPacer {
         self.next_write_time = (interval >= MIN_SEND_INTERVAL).then(|| now + interval);
     }
 
+    /// For a write whose response the node defers, which is no round trip.
+    pub fn discard_sample(&mut self, first_request_id: u64) {
+        self.sample.take_if(|(id, _)| *id == first_request_id);
+    }
+
     /// Any later request ends the sample too, because the measured one may be waiting for a lock.
     pub fn record_response(&mut self, request_id: u64, get_time: impl FnOnce() -> Instant) {
         if let Some((_, write_time)) = self.sample.take_if(|(first_id, _)| request_id >= *first_id) {

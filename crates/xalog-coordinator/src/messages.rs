@@ -33,6 +33,16 @@ pub(crate) fn add_expected_vote(mut request: Request, expected_vote: ExpectedVot
     request
 }
 
+/// The commit of a one-sync transaction, if nobody waits for its acknowledgement.
+pub(crate) fn build_deferred_commit(xid: Xid) -> Request {
+    Request::Commit(CommitRequest {
+        xid: Some(xid),
+        defers_sync: true,
+        defers_response: true,
+        ..Default::default()
+    })
+}
+
 /// The commit of a two-phase transaction, until a participant has committed.
 pub(crate) fn build_conditional_commit(xid: Xid) -> Request {
     Request::Commit(CommitRequest { xid: Some(xid), unless_fenced: true, ..Default::default() })

@@ -29,7 +29,7 @@ pub struct CoordinatorOptions {
     /// A transaction waits in the coordinator while one of its nodes has more queued requests than it serves
     /// in this time. It must exceed the network's round trip by 30 ms, or it limits the throughput.
     pub max_queue_delay: Duration,
-    /// CoordinatorState with other coordinators of this process, so that their transactions wait for each
+    /// Shared with other coordinators of this process, so that their transactions wait for each
     /// other here instead of on the nodes.
     pub key_queues: Option<Arc<KeyQueues>>,
     /// `run_with_retries` starts no attempt later than this after the first.

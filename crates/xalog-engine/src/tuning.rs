@@ -244,10 +244,7 @@ pub const MIN_REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 // Replies
 
-/// Of a reply that nobody waits for. A client with six requests a second then gets four in five beside another reply. Its
-/// failure detector starts only after this time, so a longer one would delay the resending of a lost commit beyond an election.
-pub const MAX_REPLY_DELAY: Duration = Duration::from_millis(250);
-/// This many fill a packet by themselves.
+/// This many replies that nobody waits for fill a packet by themselves.
 pub const MAX_DEFERRED_REPLY_COUNT: usize = 64;
 
 // The standby

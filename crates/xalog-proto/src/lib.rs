@@ -37,6 +37,10 @@ pub const PROTOCOL_VERSION: u32 = 2;
 pub const MIN_PROTOCOL_VERSION: u32 = 1;
 /// The largest encoded request that a node accepts: a 64 MiB branch with its framing.
 pub const MAX_REQUEST_SIZE: usize = 72 << 20;
+/// For which a node may hold the response to a request with `defers_response`. A client with six requests a second then
+/// gets four in five beside another response. Its failure detector starts only after this time, so a longer one would delay
+/// the resending of a lost commit beyond an election.
+pub const MAX_RESPONSE_DELAY: std::time::Duration = std::time::Duration::from_millis(250);
 /// The longest `global_transaction_id` and the longest `branch_qualifier`, as XA specifies.
 pub const MAX_XID_PART_LENGTH: usize = 64;
 /// The call metadata that pins the store ID, as 32 hexadecimal digits.

@@ -19,7 +19,8 @@ use crate::{
     error::COMMITTED_XID_PREFIX,
     id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_participant_list},
     messages::{
-        build_conditional_commit, build_decision_request, create_unexpected_response_error, send_probe,
+        build_conditional_commit, build_decision_request, build_deferred_commit,
+        create_unexpected_response_error, send_probe,
     },
     one_sync::excludes_vote,
     protocol::{
@@ -110,6 +111,8 @@ pub(crate) struct BranchSet {
     pub is_one_phase_commit_sent: bool,
     /// The transaction has proved committed, but this node's response with its results is lost.
     pub resultless_node_index: Option<usize>,
+    /// Nobody will wait for the acknowledgements of a one-sync commit.
+    pub defers_acknowledgements: bool,
     /// Keeps `run_with_retries` from starting another attempt, in whichever task this one goes on.
     pub commit_record: Option<CommitRecord>,
     pub flow_control: FlowControl,
@@ -186,6 +189,7 @@ impl BranchSet {
         let xid = self.coordinator.get_id().encode_xid(self.id);
         let request = match decision {
             Decision::Commit if !self.has_participant_list => build_conditional_commit(xid),
+            Decision::Commit if self.defers_acknowledgements => build_deferred_commit(xid),
             _ => build_decision_request(decision, xid),
         };
         for handle_index in 0..self.handles.len() {

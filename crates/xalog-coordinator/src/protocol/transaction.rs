@@ -51,6 +51,7 @@ impl Transaction {
             vote_request_count: 0,
             is_one_phase_commit_sent: false,
             resultless_node_index: None,
+            defers_acknowledgements: false,
             commit_record: Some(CommitRecord::begin()),
             flow_control: FlowControl::new(id, failure_policy),
             responses: Default::default(),
@@ -194,6 +195,19 @@ impl Transaction {
             Some(node_index) => Err(TransactionError::ResultsLost { node_index }),
             None => Ok((decided, results)),
         }
+    }
+
+    /// `execute_and_decide` for a caller that never waits for the acknowledgements. Each commit then shares its node's next
+    /// sync, and its acknowledgement the next response, which saves CPU time where many processes each send little.
+    pub async fn execute_and_commit_in_background(
+        mut self,
+        branches: Vec<Branch>,
+    ) -> Result<(Xid, BranchResults), TransactionError> {
+        let mut branch_set = self.take_branch_set()?;
+        branch_set.defers_acknowledgements = true;
+        self.branch_set = Some(branch_set);
+        let (decided, results) = self.execute_and_decide(branches).await?;
+        Ok((decided.get_xid(), results))
     }
 
     /// `execute_and_decide`, and then the wait for every acknowledgement.

@@ -51,6 +51,15 @@ async fn commit_that_nobody_awaits_is_visible_and_then_released() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn commit_with_deferred_acknowledgements_is_visible_and_then_released() {
+    let cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_with(build_release_options()).await;
+    let (xid, _) = coordinator.begin().execute_and_commit_in_background(build_puts(0..2, "k")).await.unwrap();
+    assert_eq!(cluster.list_presence("k").await, [true; 2]);
+    cluster.nodes[1].wait_for_release(&xid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn survivor_resolves_only_one_sync_transactions_and_the_owner_agrees() {
     for (flow, expected_state) in [(Flow::ResponsesHeld, Committed), (Flow::RequestsHeld, RolledBack)] {
         let cluster = Cluster::start(2).await;

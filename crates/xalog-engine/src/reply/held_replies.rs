@@ -9,6 +9,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use tokio::time::{Sleep, sleep};
 use xalog_log::{LogError, SyncMode};
+use xalog_proto::MAX_RESPONSE_DELAY;
 
 use super::{
     Reply,
@@ -17,7 +18,6 @@ use super::{
 use crate::{
     engine::Engine,
     error::{Failure, StoreError},
-    tuning::MAX_REPLY_DELAY,
 };
 
 /// A wait for the log, which is kept for as long as the queue needs the same `Target`.
@@ -85,11 +85,11 @@ impl<T> HeldReplies<T> {
         self.queue.add_reply(reply, tag);
     }
 
-    /// For a reply that nobody waits for. It is not taken before another reply has been, [`MAX_REPLY_DELAY`] has
+    /// For a reply that nobody waits for. It is not taken before another reply has been, [`MAX_RESPONSE_DELAY`] has
     /// passed, or [`Self::release_deferred_replies`] is called.
     pub fn add_deferred_reply(&mut self, reply: Reply, tag: T) {
         if !self.queue.has_deferred_replies() {
-            self.deferral_timer = Some(Box::pin(sleep(MAX_REPLY_DELAY)));
+            self.deferral_timer = Some(Box::pin(sleep(MAX_RESPONSE_DELAY)));
         }
         self.queue.add_deferred_reply(reply, tag);
     }

@@ -5,8 +5,8 @@ use xalog_platform::simulated_scheduler::Delays;
 
 use super::*;
 
-/// Less than the time after which the log's timer writes an idle batch.
-const SYNC_TIMEOUT: Duration = Duration::from_millis(80);
+/// Both waits together are shorter than the time after which the log's timer writes an idle batch.
+const SYNC_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Otherwise each phase of a transaction waits for most of another round trip.
 #[test]

@@ -19,7 +19,8 @@ turns those answers into waits. Streams, unary calls and each simulated client u
 | After each poll, the log's due sequence covers every held reply that is not deferred | `reply-sync-not-requested` |
 | An isolated leader writes a client's second vote while the first waits | `directed-later-batch-not-sent` |
 
-The second check would not have found the original bug, because a vote's append makes it due by itself. So the directed test was added.
+The second check would not have found the original bug, because a vote's append makes it due by itself. So the directed test was added. Its first version waited
+80 ms for each vote, in which the idle timer wrote the batch, and the planted bug survived.
 
 A spike of the same fix, at 10 ms between all machines, took a one-phase booking from 3.1 to 2.3 round trips, and two phases from 8.8 to 6.9, in one run each.
 The fear was smaller batches at saturation. Three alternating runs of 4 s on an idle 32-core AMD EPYC VM, without LTO, with 1,024 branches in flight on six

@@ -197,7 +197,7 @@ mod tests {
             let request = Request::Commit(CommitRequest { defers_response, ..Default::default() });
             let (inbox, deadline) =
                 (ResponseSet::default().add_request(), start_time + Duration::from_secs(10));
-            let pending = PendingRequest { inbox, tag: 0, deadline, has_fields: false };
+            let pending = PendingRequest { inbox, tag: 0, deadline, requires_version_2: false };
             table.insert_request(&request, request.encoded_len(), pending);
             while !table.has_due_request() {
                 sleep(Duration::from_millis(1)).await;

@@ -21,8 +21,9 @@ const ESCROW_COUNTER_COUNT: u32 = 6;
 const MAX_ESCROW_VALUE: i64 = 60;
 /// As few as the escrow counters, for the same reason.
 const FIELD_ROW_COUNT: u32 = 6;
-/// Between 0 and `MAX_ESCROW_VALUE`.
 const SLOTS_OFFSET: u32 = 0;
+/// About two deltas, so that the undecided ones often reach a bound.
+const MAX_SLOT_COUNT: i64 = 15;
 /// Unbounded, so that each `Put` of the row can write a unique value.
 const REVENUE_OFFSET: u32 = FIELD_SIZE;
 /// 0 or 1, so that a check can guess it.
@@ -175,9 +176,7 @@ impl OperationGenerator {
             0 => add_to_field(TARIFF_OFFSET, [-1, 1][self.random.random_range(0..2)], Some(0), Some(1)),
             1..5 => check_field(TARIFF_OFFSET, self.random.random_range(0..=1_i64).to_be_bytes()),
             5..10 => add_to_field(REVENUE_OFFSET, self.random.random_range(1..1000), None, None),
-            _ => {
-                add_to_field(SLOTS_OFFSET, self.random.random_range(-9..=9), Some(0), Some(MAX_ESCROW_VALUE))
-            }
+            _ => add_to_field(SLOTS_OFFSET, self.random.random_range(-9..=9), Some(0), Some(MAX_SLOT_COUNT)),
         }
     }
 

@@ -96,7 +96,8 @@ pub fn check_refusals(
     }
 }
 
-/// Behind other waiters of the row, a request may wait for a holder with which it could share it.
+/// The node names any holder of the row if the conflicting one has finished since the refusal, or if the request
+/// was queued behind other waiters.
 fn can_block_fields(
     history: &History,
     branches: &Branches,
@@ -111,9 +112,16 @@ fn can_block_fields(
             FieldLocks::collect_locks(key, operations.filter_map(|operation| operation.kind.as_ref()))
         }
     };
+    let may_conflict = |other: &Branch| {
+        other.node == refused.node
+            && Some(other.xid) != refused.request.get_xid()
+            && refused_locks.may_conflict(&FieldLocks::collect_locks(key, other.list_operations()))
+            && can_hold_locks(history, other, refused)
+    };
     holder.list_operations().any(|held| covers_key(held, key))
-        && (refused_locks.may_conflict(&FieldLocks::collect_locks(key, holder.list_operations()))
-            || list_waiting_operations(history, refused).any(|waiting| covers_key(waiting, key)))
+        && (may_conflict(holder)
+            || list_waiting_operations(history, refused).any(|waiting| covers_key(waiting, key))
+            || branches.all.iter().any(may_conflict))
 }
 
 fn can_hold_locks(history: &History, holder: &Branch, refused: &Exchange) -> bool {

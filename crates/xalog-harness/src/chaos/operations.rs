@@ -176,7 +176,12 @@ impl OperationGenerator {
             0 => add_to_field(TARIFF_OFFSET, [-1, 1][self.random.random_range(0..2)], Some(0), Some(1)),
             1..5 => check_field(TARIFF_OFFSET, self.random.random_range(0..=1_i64).to_be_bytes()),
             5..10 => add_to_field(REVENUE_OFFSET, self.random.random_range(1..1000), None, None),
-            _ => add_to_field(SLOTS_OFFSET, self.random.random_range(-9..=9), Some(0), Some(MAX_SLOT_COUNT)),
+            _ => {
+                // With equal bounds, those of the holders would hide a grant that ignores its own.
+                let margin = [0, 9][self.random.random_range(0..2)];
+                let delta = self.random.random_range(-9..=9);
+                add_to_field(SLOTS_OFFSET, delta, Some(-margin), Some(MAX_SLOT_COUNT + margin))
+            }
         }
     }
 

@@ -87,6 +87,7 @@ An option marked † was rejected by argument, and not built.
 | [Depth of a lock's queue](lock-queue-depth.md) | Longer queues while conflicts are rare | Always; a budget of time |
 | [Counters](escrow.md) | Escrow state inside the key's lock; the commit logs the absolute value | A table of counters†; tracking every counter during a replay† |
 | [Field updates](field-updates.md) | Escrow on byte ranges, in the key's lock queue; a contended row alternates between its readers and its adds | First in, first out; queued votes†; timestamped writes†; a copy of the row in each vote† |
+| [Field updates in the clients](field-update-clients.md) | With the vote; the protocol version is checked for each stream; the history checker treats a field as a counter | An immediate request†; refusing older nodes† |
 | [Scans](scans.md) | Disjoint range locks and remembered gaps; one algorithm over bounds for both directions | A saved scan position; merging ranges in the lock table |
 | [Lock release](lock-release.md) | Before the commit's sync: 44 to 74% more updates of one key | After it, which is simpler |
 | [Flow control](flow-control.md) | Own gRPC framing, with memory budgets | tonic's framing, which exceeded a 1 GiB cap |

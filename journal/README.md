@@ -19,6 +19,9 @@ An option marked † was rejected by argument, and not built.
 | [File systems](file-systems.md) | XFS and journalled ext4; a reserve on each volume | `chattr +C` on btrfs |
 | [Full volume](full-volume.md) | A reserve that shrinks by one write and refills | Deleting it whole: another process took the space |
 | [Cold reads](cold-reads.md) | io_uring loads the page cache until it is full; then `O_DIRECT` | Blocking threads; buffered reads into a full cache |
+| [Device reads for a cold branch](cold-branch-reads.md) | Resident filters, and one read for each key: 3.5 reads instead of 5.1 | Fingerprints and positions in memory |
+| [Device writes](device-writes.md) | A large leader's position goes to `log/synced`; rarer timed checkpoints | A manifest of differences† |
+| [Terabytes as a test](terabytes.md) | Generated sparse segments; marks spill to a file; filters follow the store | Loading through a node; a larger default cache† |
 | [Restart](restart.md) | A limit on cold reads, a delayed read-ahead, earlier checkpoints beside stalled branches | One FIFO queue of reads, whose goodput fell to zero |
 | [Mirrors](mirror.md) and [their protocol](mirror-protocol.md) | A physical copy, pipelined on its own connection | One batch in flight; appends over gRPC; logical replication†; a Raft library† |
 | [A mirror's space](mirror-space.md) | A budget for the cleaner; discard only a redundant copy | Installing pass by pass†; always discarding†; pins on the node† |

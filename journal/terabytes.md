@@ -29,6 +29,8 @@ Device counts need a `--directory` on a volume of its own. Sparse stores need on
 - Copies of a generated single node refuse to form a group. The group is formed first, and each member generates the same bytes from the same checkpoint.
 - Generation is bound by one thread of merges. 10 million rows take 33 to 83 s on a machine at a load average of 100 to 300. A run with 250 million rows was stopped after 6 minutes, at under half. **300 million rows have not been run.**
 
+100 million rows with 9-byte keys took 355 s, and have an index of 3.0 GiB. With the default flags the node had 671 MiB resident, missed 2.5 index blocks for a branch while its filters were still being loaded, and restarted in 53 to 134 ms. Its cleaner wrote 29 MB in the measured minute and finished neither a sweep nor a pass, so the rate of a sweep that spills is not measured.
+
 ## The test in CI
 
 `large_stores.rs` in the simulation runs a group with 300 and with 900 segments, both with tombstones and retained outcomes. It counts the operations and bytes on all three disks during commits, a checkpoint, a failover, a start and a follower's return. The operations may not grow, and the bytes only by a few entries of the checkpoint for each segment. Its first run failed for the last three events, which each read one header of every segment. Saved headers have ended that.

@@ -42,6 +42,9 @@ the rules on the engine itself.
 The simulation reported each new `field-` bug within 40 seeds, in one build that selected the bug by a variable. It did not report a read that reveals an
 unsynced add within 500 s of runs, so a directed test covers `sync-field-read-reveals-commit`.
 
+Seed 200398 of the simulation showed a wrong guess. A `read_committed` read of a row of which its branch had only read fields took the shared lock, as it does
+for every other key that the branch has locked. That delayed later adds, so such a read now takes no lock.
+
 ## Decisions
 
 | Decision | Alternative, by argument | Reason |

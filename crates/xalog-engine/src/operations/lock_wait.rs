@@ -76,7 +76,10 @@ impl<'a> OperationExecutor<'a> {
         start_time: Instant,
     ) -> Result<Option<Blocker>, RequestError> {
         let (acquisition, _guard) = self.node.locks.observe_writers(key, self.owner, fields, start_time);
-        self.try_wait_for_lock(key, LockMode::Shared, acquisition).await
+        self.is_observing = true;
+        let result = self.try_wait_for_lock(key, LockMode::Shared, acquisition).await;
+        self.is_observing = false;
+        result
     }
 
     /// Returns the blocker if `acquisition` is not granted in time.
@@ -188,8 +191,7 @@ impl<'a> OperationExecutor<'a> {
             workspace.release_signal = Some(release_signal);
             let has_other_lock =
                 !workspace.ranges.is_empty() || workspace.keys.keys().any(|other| other != key);
-            let takes_lock = workspace.keys.contains_key(key) || workspace.range_wait_key.is_some();
-            (self.is_restartable && has_other_lock, takes_lock)
+            (self.is_restartable && has_other_lock, !self.is_observing)
         };
         let wait_for_stall = async {
             loop {

@@ -102,6 +102,8 @@ pub struct OperationExecutor<'a> {
     stalled_wait: Option<restartable_read::StalledWait>,
     /// The ranges of the running `Get`, if the request is restartable.
     read_fields: Vec<Field>,
+    /// The running wait requests no lock.
+    is_observing: bool,
 }
 
 impl<'a> OperationExecutor<'a> {
@@ -127,6 +129,7 @@ impl<'a> OperationExecutor<'a> {
             is_restartable: false,
             stalled_wait: None,
             read_fields: Vec::new(),
+            is_observing: false,
         }
     }
 
@@ -235,7 +238,7 @@ impl<'a> OperationExecutor<'a> {
             ));
         }
         self.check_outside_branch("last_committed", get.last_committed)?;
-        if is_unlocked && !self.lock_workspace()?.keys.contains_key(&self.check_key(&get.key)?) {
+        if is_unlocked && !self.lock_workspace()?.reads_under_lock(&self.check_key(&get.key)?) {
             return Box::pin(self.read_without_lock(to_row_key(&get.key), fields, get.last_committed)).await;
         }
         let (mode, fields) = match get.for_update {

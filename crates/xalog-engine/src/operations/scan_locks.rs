@@ -14,7 +14,7 @@ impl OperationExecutor<'_> {
     /// Locks the parts of `range` that the branch has not locked yet, and returns whether there was one.
     /// A branch's range locks are therefore disjoint, so the lock table visits each of its keys once.
     pub async fn lock_range(&mut self, range: &KeyRange) -> Result<bool, RequestError> {
-        self.upgrade_field_locks(range).await?;
+        self.upgrade_field_locks(range, LockMode::has_fields).await?;
         let mut has_new_lock = false;
         loop {
             let Some(missing_range) = self.lock_workspace()?.merged_ranges.find_missing_range(range) else {
@@ -70,9 +70,7 @@ impl OperationExecutor<'_> {
         while remainder.start < remainder.end {
             let (key, release_sequence) = {
                 let workspace = self.lock_workspace()?;
-                self.node
-                    .locks
-                    .find_writer_key(&remainder, direction, |key| !workspace.keys.contains_key(key))
+                self.node.locks.find_writer_key(&remainder, direction, |key| !workspace.reads_under_lock(key))
             };
             self.durable_at = self.durable_at.max(release_sequence);
             let Some(key) = key else { break };
@@ -85,17 +83,21 @@ impl OperationExecutor<'_> {
                 direction,
             );
         }
-        self.upgrade_field_locks(range).await.map(|()| None)
+        self.upgrade_field_locks(range, LockMode::is_write).await.map(|()| None)
     }
 
-    /// Extends the branch's locks on fields in `range` to their whole rows, which turns its adds into writes.
-    async fn upgrade_field_locks(&mut self, range: &KeyRange) -> Result<(), RequestError> {
-        let keys: Vec<Key> = self
-            .lock_workspace()?
-            .field_locks
-            .range::<Key, _>(&range.start..&range.end)
-            .map(|(key, _)| key.clone())
-            .collect();
+    /// Extends the branch's locks on fields in `range` whose mode `is_selected` to their whole rows, which turns its adds
+    /// into writes.
+    async fn upgrade_field_locks(
+        &mut self,
+        range: &KeyRange,
+        is_selected: fn(LockMode) -> bool,
+    ) -> Result<(), RequestError> {
+        let keys: Vec<Key> = {
+            let workspace = self.lock_workspace()?;
+            let keys = workspace.field_locks.range::<Key, _>(&range.start..&range.end).map(|(key, _)| key);
+            keys.filter(|key| is_selected(workspace.keys[*key].mode)).cloned().collect()
+        };
         for key in keys {
             Box::pin(self.lock_key(to_user_key(&key), LockMode::Shared)).await?;
         }

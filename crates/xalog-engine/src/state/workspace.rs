@@ -92,6 +92,12 @@ impl Workspace {
         self.scan_gaps.exclude_key(key, &self.keys);
     }
 
+    /// Whether a `read_committed` read of `key` uses the branch's lock instead of waiting for its writers. A lock that only
+    /// reads fields would have to grow, and then delay later writers.
+    pub fn reads_under_lock(&self, key: &Key) -> bool {
+        self.keys.get(key).is_some_and(|state| state.mode != LockMode::FieldRead)
+    }
+
     pub fn has_running_request(&self) -> bool {
         self.token.is_none() || self.staging_request_count > 0
     }

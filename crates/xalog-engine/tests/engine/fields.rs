@@ -93,7 +93,15 @@ async fn a_branch_in_doubt_locks_only_its_fields_across_restarts_cleaning_and_re
 #[tokio::test(start_paused = true)]
 async fn a_branch_that_only_reads_fields_shares_the_row_with_readers_and_votes_read_only() {
     let node = create_sailing(10).await;
-    let operations = vec![get_field(WEIGHT), update("sailing", [check_field(TARIFF, TARIFF_VERSION)])];
+    let operations = vec![
+        get_field(WEIGHT),
+        update("sailing", [check_field(TARIFF, TARIFF_VERSION)]),
+        // These must not extend its lock.
+        get_committed("sailing"),
+        Operation {
+            kind: Some(Kind::Scan(xalog_proto::Scan { read_committed: true, ..Default::default() })),
+        },
+    ];
     let token = node.start("reader", operations, Unspecified).await.unwrap().branch_token;
     node.start("whole row", vec![get("sailing"), scan("", "", 0)], Commit).await.unwrap();
     node.start("sale", book_slots(1), Commit).await.unwrap();

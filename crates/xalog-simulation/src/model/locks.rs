@@ -191,7 +191,7 @@ pub fn has_common_counter(left_locks: &[Lock], right_locks: &[Lock]) -> bool {
 }
 
 /// The further locks that a branch with `held_locks` takes for `requested_locks`: for a `read_committed` read of a key
-/// of which it has fields, and an exclusive one if its own locks on a key conflict.
+/// that it adds to, and an exclusive one if its own locks on a key conflict.
 pub fn list_upgrades(requested_locks: &[Lock], held_locks: &[Lock]) -> Vec<Lock> {
     let (mut own_locks, mut upgrades) = (held_locks.to_vec(), Vec::new());
     for requested in requested_locks {
@@ -199,7 +199,7 @@ pub fn list_upgrades(requested_locks: &[Lock], held_locks: &[Lock]) -> Vec<Lock>
         own_locks.push(requested.clone());
         let key_locks = own_locks.iter().filter(|own| !own.is_scan && own.overlaps_with(requested));
         for own in key_locks.filter(|own| own.has_fields() || requested.has_fields()) {
-            if requested.mode == LockMode::ReadCommitted || requested.is_scan {
+            if requested.mode == LockMode::ReadCommitted && own.mode == LockMode::Escrow {
                 let fields = requested.fields.clone();
                 upgrades.push(Lock {
                     fields,

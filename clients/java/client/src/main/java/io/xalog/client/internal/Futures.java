@@ -1,6 +1,5 @@
 package io.xalog.client.internal;
 
-import io.xalog.client.internal.transport.CallerEventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -15,8 +14,7 @@ public final class Futures {
 
     /** Like {@link CompletableFuture#join}. */
     public static <T> T joinFuture(CompletableFuture<T> future) {
-        if (!future.isDone() && (CallerEventLoop.INSTANCE == null
-                || !CallerEventLoop.INSTANCE.tryRunUntilDone(future, Long.MAX_VALUE))) {
+        if (!future.isDone()) {
             createSignal(future).acquireUninterruptibly();
         }
         return future.join();
@@ -24,10 +22,6 @@ public final class Futures {
 
     /** Returns whether future is done, with a result or a failure. */
     public static boolean waitUntilDone(CompletableFuture<?> future, long timeoutNanos) throws InterruptedException {
-        if (!future.isDone() && CallerEventLoop.INSTANCE != null
-                && CallerEventLoop.INSTANCE.tryRunUntilDone(future, timeoutNanos)) {
-            return future.isDone();
-        }
         return future.isDone() || createSignal(future).tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS);
     }
 

@@ -129,19 +129,13 @@ public final class Http2Channel extends io.grpc.Channel {
     /** A failure of task closes the channel, so that no caller waits for a lost message. */
     void runOnEventLoop(Runnable task) {
         try {
-            Runnable guardedTask = () -> {
+            eventLoop.execute(() -> {
                 try {
                     task.run();
                 } catch (RuntimeException | Error failure) {
                     failChannel("the connection failed", failure);
                 }
-            };
-            if (CallerEventLoop.INSTANCE == null) {
-                eventLoop.execute(guardedTask);
-            } else if (!CallerEventLoop.INSTANCE.tryRunTask(guardedTask)) {
-                eventLoop.execute(guardedTask);
-                CallerEventLoop.INSTANCE.reportTask();
-            }
+            });
         } catch (RejectedExecutionException expected) {
             // An event loop that an Error has ended leaves its sockets open.
             if (socket != null) {

@@ -31,9 +31,6 @@ final class NetworkThreads {
     /** Idempotent, as is {@link #removeUser}. Only the first user's threadCount applies. */
     @SuppressWarnings("deprecation") // Spring Boot 4.1.0 selects a gRPC whose Netty lacks the replacement.
     synchronized EventLoopGroup addUser(Object user, int threadCount) {
-        if (CallerEventLoop.INSTANCE != null) {
-            return CallerEventLoop.INSTANCE.getEventLoop();
-        }
         // An Error, such as an OutOfMemoryError that the JVM survives, ends an event loop.
         if (eventLoops != null && Iterables.any(eventLoops, EventExecutor::isShuttingDown)) {
             eventLoops.shutdownGracefully();

@@ -129,7 +129,7 @@ active proctype run_faults() {
   do
   :: has_crashed = 1
   :: uses_copy = 1
-  :: atomic { vote_age == YOUNG -> vote_age = DELAYING }
+  :: atomic { vote_age == YOUNG && !is_legacy_node -> vote_age = DELAYING }
   :: atomic { vote_age == DELAYING -> vote_age = OLD; has_paused = has_early_commits && state[0] != COMMITTED }
   :: atomic { has_crashed && has_record -> commit_requests = ALL_NODES }
   od
@@ -185,7 +185,10 @@ active proctype run_nodes() {
        :: state[node] == PREPARED && CONTAINS(unconditional_commit_requests, node) -> state[node] = UNSYNCED_COMMIT
        :: state[node] == UNSYNCED_COMMIT -> state[node] = COMMITTED
        /* A power loss or a failover. */
-       :: state[node] == UNSYNCED_COMMIT -> state[node] = PREPARED; has_restarted = has_restarted || node == 0
+       :: state[node] == UNSYNCED_COMMIT -> state[node] = PREPARED;
+#ifdef WITHOUT_DELAY_AFTER_RESTART
+          has_restarted = has_restarted || node == 0
+#endif
        :: state[node] == PREPARED && CONTAINS(rollback_requests, node) -> state[node] = ROLLED_BACK
        :: state[node] == PREPARED && CONTAINS(fence_requests, node) -> fenced_nodes = fenced_nodes | (1 << node)
 #ifndef NO_OPERATOR

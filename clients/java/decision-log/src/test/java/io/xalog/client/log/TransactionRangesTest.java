@@ -4,11 +4,13 @@ import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -69,6 +71,17 @@ class TransactionRangesTest {
         thread.start();
         waitUntil("the call ends or waits", () -> sync.isDone() || thread.getState() == Thread.State.WAITING);
         return sync;
+    }
+
+    @Test
+    void startedSyncRecordsTheTransactionBeforeAnyWait() throws Exception {
+        syncPermit.acquire();
+        CompletableFuture<Void> sync = ranges.startSync(SERIES, 600);
+        assertFalse(sync.isDone());
+        syncPermit.release();
+        sync.get();
+        assertEquals(600, findLastNumberInCopy());
+        assertTrue(ranges.startSync(SERIES, 550).isDone());
     }
 
     @Test

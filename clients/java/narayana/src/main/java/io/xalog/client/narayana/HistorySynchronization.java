@@ -5,6 +5,7 @@ import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
+import io.xalog.client.internal.Futures;
 import io.xalog.client.jdbc.HibernateFactories;
 import io.xalog.client.jdbc.PostgresBranches;
 import io.xalog.client.jdbc.PostgresDecisions;
@@ -85,12 +86,12 @@ final class HistorySynchronization implements Synchronization {
         }
         checkResources();
         CompletionStatus.wrapSynchronizations(coordinator);
-        if (earlySync != null) {
-            earlySync.join();
-        }
         try {
             // A single resource commits in one phase, and must not depend on the log.
             if (transaction.getResources().size() > 1 || mayBeFollowed) {
+                if (earlySync != null) {
+                    Futures.joinFuture(earlySync);
+                }
                 history.syncTransaction(coordinator.get_uid());
             }
         } catch (IOException exception) {

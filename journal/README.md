@@ -135,7 +135,9 @@ An option marked † was rejected by argument, and not built.
 | [The client's CPU time](java-client-cpu.md), and [JTA measurements](jta-measurements.md) | One network thread for all stores | Commits from that thread; delayed commits |
 | [The Java transport](java-transport.md) | A thin gRPC channel on Netty's HTTP/2 codec | grpc-java's channel; sockets of our own |
 | [What bounds a booking](jta-latency-causes.md) | The hottest row is always locked | Commits from the event loop |
-| [The two-phase path](java-two-phase-cost.md) | Zeros written ahead and reserved ranges: 17% each | Sending all commits at once, which can split a booking |
+| [The two-phase path](java-two-phase-cost.md) | All commits of young votes at once: 4.4 round trips instead of 6.5 | Reserved ranges; a response before the first commit's sync |
+| [A Java caller's own I/O](java-caller-io.md) | The network thread stays | An event loop that callers run: 6 to 11% of the JVM's CPU time |
+| [The Java client's packages](java-client-structure.md) | Internal packages by job, and a seeded test of the commit | Public accessors†; a module† |
 | [Copies of a decision log](unmarked-arbitration.md) | A recovery fences every vote first | The first writer as the arbiter† |
 
 ## Proof of identity and ownership

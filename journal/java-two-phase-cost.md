@@ -93,3 +93,35 @@ With four syncs, the client is still waiting for the first response, learns of t
 The caller was told of the split, and the runbook tells the operator to stop the manager first. But sending all commits at once was rejected because that split would be rare, not impossible, and the same holds here. The removal costs the gain in the table above, about 20%. The commit "Wait for the first commit's sync before the siblings' commits" also removes the field, so an outcome in a response is always durable again.
 
 Four syncs still split a booking if an operator contradicts a later branch, or the first one after a timeout or a crash of the JVM. So did [recovery from an old copy of the log](bugs/old-jta-log-races-with-commit.md). The model has no databases, expiry or restored stores.
+
+## All commits at once, after all
+
+Between zones, the separate first commit costs two of a booking's six round trips. The objection above was an operator's rollback, and a node can keep that out of the way: it now delays an operator's decision until the vote is 1 s old. The client sends all commits at once while the first branch's vote is younger than 500 ms. Only that branch matters, because a contrary decision of any other has always split the booking.
+
+`jta_commits.pml` has the vote's age, and passes with two nodes. Each of these rules has a mutation that fails:
+
+| Rule | Without it |
+|---|---|
+| The node delays the operator | The old split |
+| A recovered vote counts as new | A failover loses the commit, and the operator precedes its repetition |
+| The client checks the vote's age, and the protocol version of the stream that carried it | The node no longer delays, or never did |
+| A rolled back first branch is a mixed outcome, unless its siblings have rolled back too | Narayana's reversal reports a rollback beside a sibling's commit |
+
+The split is now rare, not impossible: it needs a commit that takes over 500 ms, and an operator in that interval. So does a decision that reaches the node together with the vote, which the delay does not see. The caller is told. The node takes the vote's age from the wall clock, bounded by the branch's monotonic age, so the vote itself reads no further clock.
+
+`benchmarks/fleet --two-phase --equal-delay` ran 100 bookings/s with 20 ms on every link, on 8 cores of a busy VM with data in tmpfs. Both clients used the same nodes, which request a sync for every held reply. Two alternating rounds measured 4 s after 8 s, and every audit passed.
+
+| Client | p50, ms | Round trips |
+|---|---|---|
+| `4f113357` | 129; 129 | 6.5 |
+| Now | 87.0; 87.6 | 4.4 |
+| Now, reading first | 135; 134 | 6.7 |
+
+The fractions include the CPU time of cold JVMs. On cores with a load average above 100, three rounds with 30 ms gave 254, 270 and 202 ms before, and 201, 205 and 157 after. `jta-check --rounds 24` had 216 faults, 67,930 committed bookings and no violation. It has no operator.
+
+Two changes of the decision log came with it. Syncs in tmpfs cost nothing, so **their gain is not measured.**
+
+- **The start record** is requested at Narayana's second enlistment, and overlaps the work. A booking that buffers all its writes has almost no work to overlap. Atomikos has no such event.
+- **A removal** took two syncs, which the next booking's start record could wait for. It is now written without one, and the next batch overwrites it, so only the last batch can be torn, as before. Keeping it in memory until that batch† would widen [the interval of a finished record](bugs/k66-narayana-keeps-finished-record.md) to 100 ms for every crash of a JVM, and not only for a power loss.
+
+**Overlapping PostgreSQL's vote** was not built. Narayana calls the resources in order, so it helps only if PostgreSQL is enlisted first, and the fleet's branch would need a vote that the manager has not asked for yet. It would save one of seven serial syncs.

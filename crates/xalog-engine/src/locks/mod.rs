@@ -170,8 +170,8 @@ fn find_awaited_mode(
     lock.get_held_mode(owner).filter(is_awaited).or_else(find_range)
 }
 
-/// A holder of `key` other than `owner`, directly or through a range, for a request that is not granted. Branches precede
-/// reads, which have no XID, and holders that conflict with the request precede those that only block a waiter.
+/// A holder of `key` other than `owner`, directly or through a range, for a request that is not granted. Holders that
+/// conflict with the request precede those that only block a waiter. Among each, branches precede reads, which have no XID.
 fn find_other_holder(
     ranges: &KeyView<'_>,
     key: &Key,
@@ -185,7 +185,7 @@ fn find_other_holder(
         let holder = lock.and_then(|lock| lock.find_holder(mode, fields, has_conflict, is_match));
         holder.or_else(|| ranges.find_owner(key, is_match).filter(|_| mode.is_write() || !has_conflict))
     };
-    [(false, true), (false, false), (true, true), (true, false)]
+    [(false, true), (true, true), (false, false), (true, false)]
         .into_iter()
         .find_map(|(may_be_read, has_conflict)| find_holder(may_be_read, has_conflict))
 }

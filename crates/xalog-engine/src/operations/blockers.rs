@@ -60,6 +60,8 @@ pub struct LockRequest<'a> {
     pub key: &'a Key,
     pub owner: &'a BranchId,
     pub mode: LockMode,
+    /// Of an add that has its lock, and waits for the decisions of that field's other adds.
+    pub add_offset: Option<u32>,
 }
 
 impl LockRequest<'_> {
@@ -97,10 +99,11 @@ impl LockRequest<'_> {
 
     /// Returns `None` while `current` is the blocker, and if the lock has just become available.
     fn find_next_blocker(self, current: &Blocker) -> Option<Blocker> {
-        let holder = self
-            .locks
-            .find_blocker(self.key, self.owner, self.mode)
-            .filter(|holder| *holder != current.id)?;
+        let holder = match self.add_offset {
+            Some(offset) => self.locks.find_adding_holder(self.key, self.owner, offset),
+            None => self.locks.find_blocker(self.key, self.owner, self.mode),
+        };
+        let holder = holder.filter(|holder| *holder != current.id)?;
         Some(Blocker::from_holder(self.branches, self.key, holder))
     }
 }

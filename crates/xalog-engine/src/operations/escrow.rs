@@ -13,7 +13,7 @@ use crate::{
         escrow::{CommittedRow, Reservation, ReserveError, ReservedAdd, SharedRow},
         fields::Field,
     },
-    operations::OperationExecutor,
+    operations::{OperationExecutor, blockers::LockRequest},
     request_error::RequestError,
     state::{values::parse_counter, workspace::EscrowHold},
     tuning::MAX_MERGED_WRITE_BYTES,
@@ -155,7 +155,10 @@ impl OperationExecutor<'_> {
                 return Err(self.refuse_lock_conflict(self.create_blocker(key, holder), LockMode::Escrow));
             };
             self.node.counters.add_escrow_wait();
-            let request = self.create_lock_request(key, LockMode::Escrow);
+            let request = LockRequest {
+                add_offset: Some(add.offset),
+                ..self.create_lock_request(key, LockMode::Escrow)
+            };
             if let Err(blocker) = request.trace_wait(holder, self.wait_for_holders(key, false, release)).await
             {
                 drop(self.lock_workspace()?);

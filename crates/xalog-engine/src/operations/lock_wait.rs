@@ -115,7 +115,7 @@ impl<'a> OperationExecutor<'a> {
         'a: 'key,
     {
         let Node { locks, state, .. } = &**self.node;
-        LockRequest { locks, branches: &state.branches, key, owner: self.owner, mode }
+        LockRequest { locks, branches: &state.branches, key, owner: self.owner, mode, add_offset: None }
     }
 
     pub fn create_blocker(&self, key: &Key, holder: BranchId) -> Blocker {

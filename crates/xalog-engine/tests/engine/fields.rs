@@ -352,6 +352,15 @@ async fn holders_of_a_damaged_row_commit_and_the_row_stays_damaged_until_it_is_w
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_add_that_waits_for_its_bound_names_a_holder_of_its_own_field() {
+    let node = create_sailing(10).await;
+    node.start("weight", vec![update("sailing", [add_field(WEIGHT, -1)])], Prepare).await.unwrap();
+    node.start("slots", book_slots(6), Prepare).await.unwrap();
+    let error = node.start_waiting("waiter", book_slots(5), Commit, 100).await.unwrap_err();
+    assert_eq!((error.code(), error.blocking_xid), (LockConflict, to_xid("slots")));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_whole_row_request_beside_field_holders_is_counted() {
     let node = create_sailing(10).await;
     node.start("holder", book_slots(1), Prepare).await.unwrap();

@@ -29,7 +29,7 @@ Device counts need a `--directory` on a volume of its own. Sparse stores need on
 - Copies of a generated single node refuse to form a group. The group is formed first, and each member generates the same bytes from the same checkpoint.
 - Generation is bound by one thread of merges. 10 million rows take 33 to 83 s on a machine at a load average of 100 to 300. A run with 250 million rows was stopped after 6 minutes, at under half. **300 million rows have not been run.**
 
-100 million rows with 9-byte keys took 355 s, and have an index of 3.0 GiB. With the default flags the node had 671 MiB resident, missed 2.5 index blocks for a branch while its filters were still being loaded, and restarted in 53 to 134 ms. Its cleaner wrote 29 MB in the measured minute and finished neither a sweep nor a pass, so the rate of a sweep that spills is not measured.
+100 million rows with 9-byte keys took 355 s, and have an index of 3.0 GiB. With the default flags the node had 671 MiB resident, missed 2.5 index blocks for a branch while its filters were still being loaded, and restarted in 53 to 134 ms. Its cleaner wrote 29 MB in the measured minute and finished neither a sweep nor a pass.
 
 ## The test in CI
 
@@ -46,6 +46,8 @@ A sweep reads the whole index, and marked as many values as a sixteenth of the c
 | **Spill the marks to a file** | A sweep marks one value for every 32 entries, whatever the memory |
 
 At the 10 million entries a second of an earlier sweep, that is 310,000 marks a second at any size. Three times the brief's load needs 27,300, so sweeps take 9% of the cleaner's time. This is an extrapolation: no store has both terabytes and billions of rows. A sweep runs at a low priority, and one of 18 million entries took 9 and 31 s on an overloaded machine, so `XalogCleanerSweepsOften` watches that share.
+
+One run had 15 million rows of 424 bytes on tmpfs, a cache of 16 MiB, and 6,750 branches/s for 120 s, which is three times the brief's load. Three sweeps took 28 s, and the cleaner emptied 35 segments and copied 2 million rows. The marks in memory alone would have needed 15 sweeps, by calculation. These sweeps read only 2.9 million entries a second on the busy machine; at that rate they would take 30% of the cleaner's time at 2 TB. The rate was kept, but with a median latency of 2 s: that cache is far too small for the filters.
 
 In a test with 120,000 rows and memory for 1,024 marks, cleaning everything takes 27 sweeps; those marks alone would need about 100.
 

@@ -10,12 +10,15 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .plan import BenchmarkError, Member, Plan
-from .sampling import fetch_metrics
+from .sampling import fetch_metrics, read_stat_fields
 
 START_TIMEOUT_SECONDS = 120
 EXIT_TIMEOUT_SECONDS = 60
 POLL_INTERVAL_SECONDS = 0.05
 LOG_TAIL_SIZE = 2000
+# Indexes into read_stat_fields.
+THREAD_COUNT_FIELD = 17
+START_TIME_FIELD = 19
 # Members record a request's phases only above --slow-request-threshold, which costs CPU time.
 TRACED_STORE_INTERVAL = 4
 
@@ -43,14 +46,17 @@ class Server:
         self.directory.mkdir(exist_ok=True)
         with self.log_path.open("a") as log:
             process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        self.process_id_path.write_text(str(process.pid))
+        self.process_id_path.write_text(f"{process.pid} {read_stat_fields(process.pid)[START_TIME_FIELD]}")
 
     def find_process_id(self) -> int | None:
         """Returns None once it has exited, even if another process has got its ID."""
         with contextlib.suppress(OSError):
-            process_id = int(self.process_id_path.read_text())
-            if f"={self.directory}\0" in Path(f"/proc/{process_id}/cmdline").read_text():
-                return process_id
+            process_id, start_time = self.process_id_path.read_text().split()
+            fields = read_stat_fields(int(process_id))
+            # Its ports and file locks stay in use until its last thread has ended.
+            has_exited = fields[0] == "Z" and int(fields[THREAD_COUNT_FIELD]) <= 1
+            if fields[START_TIME_FIELD] == start_time and not has_exited:
+                return int(process_id)
         return None
 
     def send_signal(self, number: signal.Signals) -> None:
@@ -61,8 +67,10 @@ class Server:
     def wait_for_exit(self) -> None:
         wait_until(lambda: not self.find_process_id(), EXIT_TIMEOUT_SECONDS, f"{self.directory.name} to exit")
 
-    def read_log_tail(self) -> str:
-        return self.log_path.read_text(errors="replace")[-LOG_TAIL_SIZE:]
+    def check_is_running(self) -> None:
+        if not self.find_process_id():
+            log_tail = self.log_path.read_text(errors="replace")[-LOG_TAIL_SIZE:]
+            raise BenchmarkError(f"{self.directory.name} has exited:\n{log_tail}")
 
 
 class XalogServer(Server):
@@ -100,8 +108,7 @@ class XalogServer(Server):
 
     def wait_for_role(self) -> None:
         def has_role() -> bool:
-            if not self.find_process_id():
-                raise BenchmarkError(f"{self.member.name} has exited:\n{self.read_log_tail()}")
+            self.check_is_running()
             metrics = fetch_metrics(self.member.metrics_address)
             return bool(metrics.get("serving") or metrics.get("following"))
 

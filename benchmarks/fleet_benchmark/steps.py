@@ -172,6 +172,8 @@ class HostSteps:
             self.write_result("samples", json.dumps({**result, "events": events.result()}))
             if output:
                 self.write_result("load", output.result())
+        for server in self.servers:
+            server.check_is_running()
 
     def audit_stores(self) -> None:
         if self.host != self.plan.client_hosts[0]:

@@ -29,3 +29,17 @@ It scanned eight ranges of each store in parallel streams. The client waited wit
 ## A rehearsal on separate machines
 
 The question: do the steps work where hosts share no file, no registry and no shell, and how large are their result files? One machine cannot show a dependence on a shared directory, on loopback addresses or on one clock.
+
+Three servers and three clients of 4 cores each ran six groups at 1,500 bookings/s for 30 s, and lost a zone for 8 s. An idle sync took 0.36 ms, and user-space tunnels gave a round trip of 2 ms or more. Every step worked at its first attempt, and the audit of 82,407 bookings passed. It is a test of the steps, and no published figure.
+
+| | p50, ms | p99, ms | CPU for a booking, µs |
+|---|---|---|---|
+| xalog, with the loss | 7.6 | 319; 19 before it | 3,212 |
+| The roofline, before; after | 6.3; 4.6 | 16; 10 | 1,094; 1,178 |
+
+A server's result files took 10 to 16 KB with six members' logs, and a client's 17 to 19 KB. A client's largest part is one bit for each store and 10 ms, which is at most 75 KB for 100 stores and 60 s. So 125 clients and 75 servers would need about 20 MB, which is an extrapolation. With one bit for each millisecond, as before, the clients alone would have needed about 75 MB.
+
+## What failed
+
+- A rolling restart left members dead with "Address already in use". We took an empty `/proc/PID/cmdline` for the end of a process, but it closes its sockets later. A member that has exited now also fails the load.
+- Start times are fixed in advance, so at a load average of 250 the clients missed them. `--startup-seconds` allows for that.

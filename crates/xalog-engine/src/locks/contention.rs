@@ -117,9 +117,9 @@ fn compute_key_index(key: &[u8]) -> usize {
 
 impl ContentionPolicy {
     /// Records a refusal, and returns `Error.is_congested`. Fewer transactions in flight would
-    /// not prevent the conflicts of a stalled holder, or those of a hot key, which has a large share of the refusals.
-    /// They would leave gaps between a hot key's readers, which matters only while readers keep writers out. Without
-    /// a `hold_age`, the holder is a range lock, which may have stalled.
+    /// not prevent the conflicts of a stalled holder, or those of a hot key, which has a large share of the refusals
+    /// or a backlog. They would leave gaps between a hot key's readers, which matters only while readers keep writers
+    /// out. Without a `hold_age`, the holder is a range lock, which may have stalled.
     pub fn record_refusal(
         &self,
         key: &[u8],
@@ -129,8 +129,9 @@ impl ContentionPolicy {
     ) -> bool {
         let number = self.refusal_count.fetch_add(1, Ordering::Relaxed);
         let is_recent = |last_number: u32| number.wrapping_sub(last_number) <= HOT_KEY_REFUSAL_INTERVAL;
-        let is_hot =
-            is_recent(self.last_refusal_numbers[compute_key_index(key)].swap(number, Ordering::Relaxed));
+        let key_index = compute_key_index(key);
+        let is_hot = is_recent(self.last_refusal_numbers[key_index].swap(number, Ordering::Relaxed))
+            || self.has_backlog(key_index);
         let is_between_writers = mode.is_write() && is_held_for_writing;
         let is_holder_active = hold_age
             .is_some_and(|age| age < STALLED_HOLD_TIME.max(OLDER_WAIT_HOLD_COUNT * self.get_hold_time()));
@@ -140,6 +141,13 @@ impl ContentionPolicy {
         }
         (!is_hot || (!is_between_writers && self.last_starvation_number.lock().is_some_and(is_recent)))
             && is_holder_active
+    }
+
+    /// Whether the key's turns reach beyond the longest wait. Among many saturated keys, none has a large share of
+    /// the refusals. See `journal/saturated-rows.md`.
+    fn has_backlog(&self, key_index: usize) -> bool {
+        let last_turn = Duration::from_micros(self.last_turns_us[key_index].load(Ordering::Relaxed));
+        last_turn > self.start_time.elapsed() + OLDER_WAIT_HOLD_COUNT * self.get_hold_time()
     }
 
     /// The median would include waits for locks, so longer timeouts would lengthen it without bound.

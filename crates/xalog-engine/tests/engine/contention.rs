@@ -183,6 +183,28 @@ async fn conflicts_are_congestion_unless_their_key_is_hot_or_their_holder_has_st
 }
 
 #[tokio::test(start_paused = true)]
+async fn conflicts_on_many_keys_are_no_congestion_once_each_has_a_backlog() {
+    // Only a caller that retries gets a turn, so the other case has no backlog.
+    for (remaining_time_ms, expected_counts) in [(Some(60_000), 0..1), (None, 20..31)] {
+        let node = TestNode::create(get_small_options());
+        let keys: Vec<String> = (0..30).map(|index| format!("key {index}")).collect();
+        let operations = keys.iter().map(|key| put(key, "held")).collect();
+        node.execute(ExecuteRequest { operations, ..build_write("holder") }).await.unwrap();
+        let requests = keys.iter().cycle().take(20 * keys.len()).enumerate().map(|(index, key)| {
+            node.execute(ExecuteRequest {
+                operations: vec![put(key, "new")],
+                lock_timeout_ms: Some(0),
+                remaining_time_ms,
+                ..build_write(&index.to_string())
+            })
+        });
+        let last_round = join_all(requests).await.into_iter().rev().take(keys.len());
+        let congested_count = last_round.filter(|result| result.as_ref().unwrap_err().is_congested).count();
+        assert!(expected_counts.contains(&congested_count), "{congested_count} with {remaining_time_ms:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_retrying_writer_gets_a_key_that_slow_readers_always_hold() {
     for hold_time in [40, 300].map(Duration::from_millis) {
         let (node, start_time) = (TestNode::create(get_small_options()), Instant::now());

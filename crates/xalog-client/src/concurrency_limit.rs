@@ -50,8 +50,6 @@ struct State {
     /// Infinite until the first congestion.
     limit: f64,
     running_count: usize,
-    /// Of those, the attempts with a [`Suspension`].
-    suspended_count: usize,
     /// A moving average of the share of attempts that ended with `Error.is_congested`.
     congested_ratio: f64,
     /// A running 33rd percentile of the attempts' durations.
@@ -80,11 +78,7 @@ impl State {
     }
 
     fn has_capacity(&self) -> bool {
-        self.get_active_count() < self.limit
-    }
-
-    fn get_active_count(&self) -> f64 {
-        self.running_count.saturating_sub(self.suspended_count) as f64
+        (self.running_count as f64) < self.limit
     }
 
     fn record_attempt(&mut self, is_congested: bool, attempt_time: Duration) {
@@ -103,7 +97,7 @@ impl State {
             return;
         }
         if self.congested_ratio > CONGESTION_THRESHOLD {
-            self.limit = self.limit.min(self.get_active_count());
+            self.limit = self.limit.min(self.running_count as f64);
         }
         self.limit = (self.limit - 1.0).max(MIN_CONCURRENCY_LIMIT);
         self.doubling_time = Instant::now() + LIMIT_DOUBLING_INTERVAL;
@@ -140,21 +134,11 @@ impl Drop for Permit<'_> {
     }
 }
 
-/// Until it is dropped, one running attempt does not count.
-pub struct Suspension<'a>(&'a ConcurrencyLimit);
-
-impl Drop for Suspension<'_> {
-    fn drop(&mut self) {
-        self.0.0.lock().suspended_count -= 1;
-    }
-}
-
 impl Default for ConcurrencyLimit {
     fn default() -> Self {
         Self(Mutex::new(State {
             limit: f64::INFINITY,
             running_count: 0,
-            suspended_count: 0,
             congested_ratio: 0.0,
             typical_time: INITIAL_ATTEMPT_TIME,
             doubling_time: Instant::now(),
@@ -165,15 +149,6 @@ impl Default for ConcurrencyLimit {
 }
 
 impl ConcurrencyLimit {
-    /// For an attempt that has a [`Permit`], and waits in this process without a lock. It causes no conflict, and
-    /// the waiters for one key would otherwise take every permit. It continues without another wait.
-    pub fn suspend_attempt(&self) -> Suspension<'_> {
-        let mut state = self.0.lock();
-        state.suspended_count += 1;
-        state.admit_waiters();
-        Suspension(self)
-    }
-
     /// Waits for at most [`Attempt::get_max_queue_time`].
     pub async fn acquire_permit(&self, attempt: &Attempt) -> Result<Permit<'_>, AdmissionTimeout> {
         let create_permit =

@@ -48,7 +48,7 @@ pub use change_feed::ChangeFeed;
 pub use client::{Client, MAX_REQUEST_TIMEOUT, ResponseFuture, StreamProgress};
 pub use commit_record::CommitRecord;
 pub use commit_time::CommitTime;
-pub use concurrency_limit::{AdmissionTimeout, ConcurrencyLimit, Permit, Suspension};
+pub use concurrency_limit::{AdmissionTimeout, ConcurrencyLimit, Permit};
 pub use error::{ClientError, FailedCondition, describe_status};
 pub use host_cache::HostCache;
 pub use members::{find_leader_address, split_endpoint};

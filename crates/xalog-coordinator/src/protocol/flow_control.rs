@@ -143,7 +143,6 @@ impl FlowControl {
         let completion;
         (self.key_reservations, completion) = shared.key_queues.reserve_keys(key_uses, priority);
         let Some(completion) = completion else { return Ok(()) };
-        let _suspension = self.is_retried().then(|| shared.concurrency_limit.suspend_attempt());
         let remaining_time = attempt.map_or(Duration::MAX, |attempt| attempt.get_remaining_time());
         let key_timeout = remaining_time.min(shared.options.lock_timeout);
         let result = Box::pin(timeout(key_timeout, completion)).await;

@@ -14,6 +14,8 @@
 
 A namespace then looks like a host, so one machine runs the same steps as many. `ip netns` would leave mounts, which break the power-loss tests beside it, so an open descriptor keeps each namespace.
 
+On a 32-core AMD EPYC VM with 1 ms between zones, uniform keys saturated at 24,908 bookings/s in one run of 10 s. The relay's eight threads took 2.5 cores for 45,000 packets/s, which were 72 µs late at p50 and 1.2 ms at p99. The roofline program reached 96,712/s through the same relay, so that did not bound the rate. Its cores are missing from the fleet, though.
+
 ## Steps without a controller
 
 Some hosts can only be given one command at a time, and their files be copied. So each step reads a plan file and the clock, and writes one small file. The plan has no placement, which every host computes alike.

@@ -1,0 +1,67 @@
+# A saturated row should cost only its own bookings
+
+## Problem
+
+[At full size](full-size.md), bookings without a hot row had the same p99 of seconds as those with one. The goal: beside exclusive rows at twice their capacity, their p99 stays within three times that of uniform keys, and a burst's backlog drains in 2 s.
+
+## Method
+
+A 32-core AMD EPYC VM with one disk, builds without LTO, and runs of 4 to 18 s, which only rank options. Every audit passed. Java ran under `benchmarks/fleet` with its defaults: four groups, nine JVMs of 64 threads, and 1 ms between zones. Figures are runs in order, and the variants alternated.
+
+## The trace
+
+The JTA benchmark now divides each booking's time. With `--reads --rate 7500 --zipf 0.85`, each store's hottest row is offered about 300 updates/s, and the mean times were:
+
+| Booking | Waiting for a thread, ms | For the concurrency limit | In attempts | Asleep between attempts |
+|---|---|---|---|---|
+| Without a hot row | 4,845 | 0.01 | 9.7 | 0.06 |
+| With one | 4,886 | 0.01 | 13.8 | 321 |
+
+So retries that slept until their turns held nearly every thread. Locks that a waiting booking holds on other rows played no part: the other bookings needed 1.00 attempts. Only 4 bookings were given up, because a full pool turns the open loop into a closed one, and the node's backlog then stays below its bound.
+
+## Threads
+
+| Option | Result |
+|---|---|
+| A shorter backlog in the node† | It would fail a batch job's bookings, which succeed today. Enough saturated rows still take every thread |
+| The client infers the pool from its callers† | A full server and a batch job look alike |
+| **The caller states its pool, and half of it may wait** | Below. The latest turn is refused, so another key's brief conflict is still retried. The Spring starter states the web server's pool |
+
+| Reading first, 7,500/s | Committed/s | p99 without a hot row, ms | CPU in the JVMs for a booking, µs |
+|---|---|---|---|
+| Uniform keys | 7,505; 7,500; 7,499 | 28; 29; 24 | 822; 949; 969 |
+| Zipf 0.85, before | 2,396; 2,030; 2,243 | 9,568; 8,716; 8,454 | 1,708; 2,971; 2,388 |
+| Zipf 0.85, after | 6,035; 5,774; 5,824 | 38; 889; 1,122 | 1,247; 1,759; 1,701 |
+
+No booking without a hot row failed. **The goal was met in one run of three.** That one had a warm-up of 20 s, and left 18% of the cores idle. The others had 15 s, a later build and a host that was short of CPU at times, and their bookings waited a mean of 108 and 121 ms for a thread. We suppose that the JVMs were still compiling, but did not verify it.
+
+| A threefold burst of 5 s from 5,000/s, Zipf 0.7 | p99 without a hot row, ms | Bookings that failed | Seconds until p99 is normal |
+|---|---|---|---|
+| Before | 639; 1,294; 553 | 0; 0; 0 | 2; 3; 2 |
+| After | 618; 397; 23 | 2,812; 2,480; 491 | 3; 3; 1 |
+
+**That is the cost:** a burst's hot bookings now fail where they used to wait, and the backlog drains no sooner. A refused booking's turn stays reserved in the node, so those that do wait sleep longer than the key needs. Telling the node the longest turn that the caller would accept was not built.
+
+Python has the same rule, with a test and no measurement.
+
+## The concurrency limit
+
+Rust's retries hold no thread. There, other keys [waited in the clients' limit](burst-recovery.md#other-keys-beside-a-hot-one). `xalog-harness bench` ran `hot-keys.toml` at 25,000/s from 16 processes, which is 3.4 times its peak, with a deadline of 1 s.
+
+Our first guess was that attempts in the coordinator's key queues held the permits. Exempting them gave a p99 of 93 ms against 78, and 19 against 11 from one process, in one run each. The commit "Try counting no attempt in a key queue toward the concurrency limit" has it, and the next removes it.
+
+The cause was the node's test for a hot key, which needs two of its last 16 refusals. Among many saturated keys, most fail that, and count as congestion. **A key whose turns reach beyond eight hold times now counts as hot too.** In the first of these runs, the host withheld a sixth of the CPU time.
+
+| | Before | After |
+|---|---|---|
+| p99 without a hot key, ms; uniform keys had 85; 18; 20 | 557; 281; 208 | 631; 34; 42 |
+| Those refused | 5,284; 64; 62 | 1,042; 0; 0 |
+| The hottest key's updates/s | 48; 136; 121 | 74; 125; 104 |
+| [Spread conflicts](congestion.md), 4,096 in flight, bookings/s | 5,612; 15,818; 13,498 | 5,617; 15,170; 12,718 |
+| `read-mostly.toml`, 512 in flight, bookings/s | 6,074; 7,915; 6,488 | 3,669; 7,112; 6,108 |
+
+It may cost the last three rows 4 to 14%, which is less than their runs differ.
+
+## What remains
+
+A row's excess is refused only after a first attempt, which costs its stores a round and a rollback. A client that remembered saturated keys could refuse it for nothing. [The bug](bugs/hot-key-delays-other-keys.md) stays open for that.

@@ -16,6 +16,8 @@ A namespace then looks like a host, so one machine runs the same steps as many. 
 
 On a 32-core AMD EPYC VM with 1 ms between zones, uniform keys saturated at 24,908 bookings/s in one run of 10 s. The relay's eight threads took 2.5 cores for 45,000 packets/s, which were 72 µs late at p50 and 1.2 ms at p99. The roofline program reached 96,712/s through the same relay, so that did not bound the rate. Its cores are missing from the fleet, though.
 
+With `--equal-delay` at 5 and 25 ms, the roofline program took 2.0 round trips in one phase, and 6.1 with reads and two phases. 4f113357 took 2.97 and 11.06.
+
 ## Steps without a controller
 
 Some hosts can only be given one command at a time, and their files be copied. So each step reads a plan file and the clock, and writes one small file. The plan has no placement, which every host computes alike.

@@ -42,6 +42,8 @@ No booking without a hot row failed. **The goal was met in one run of three.** T
 
 **That is the cost:** a burst's hot bookings now fail where they used to wait, and the backlog drains no sooner. A refused booking's turn stays reserved in the node, so those that do wait sleep longer than the key needs. Telling the node the longest turn that the caller would accept was not built.
 
+Cold JVMs probably pay too. At 4,000/s, 964 to 1,280 bookings failed with the warm-up, against 62 to 81 in 4f113357. That build had other changes as well.
+
 Python has the same rule, with a test and no measurement.
 
 ## The concurrency limit

@@ -21,7 +21,7 @@ Each 8-byte field is a counter of its own, so the rules for counters judge grant
 Three wrong guesses:
 
 - **That the row exists from the start.** The run's first scan, which checks for an empty store, precedes it.
-- **That a lock conflict names a conflicting holder.** In about one run of ten, the node named a holder of other bytes. It looks for the name after the refusal, and falls back to any holder. The checker now requires a holder of the row, and any branch that conflicts.
+- **That a lock conflict names a conflicting holder.** In one of about twenty runs, the node named a holder of other bytes. It looks for the name after the refusal, and falls back to any holder. The checker now requires a holder of the row, and any branch that conflicts.
 - **That equal bounds suffice.** The planted bug `field-grant-ignores-undecided-deltas` passed three runs, because the holders' minimum of 0 hid it. The bounds now vary.
 
 | Planted bug | Runs of 22 faults that found it |
@@ -30,7 +30,7 @@ Three wrong guesses:
 | `field-check-is-not-held` | 1 of 1 |
 | `field-holder-shares-with-whole-row-read` | 1 of 1 |
 
-Without a planted bug, the final checker passed nine runs, five of them on groups. `jta-check --snapshots` passed one round, in which half of the counters get field updates.
+Without a planted bug, the final checker passed ten runs, six of them on groups. `jta-check --snapshots` passed one round, in which half of the counters get field updates.
 
 ## Measurements
 
@@ -42,7 +42,7 @@ These short runs rank the options, and are no published figures. They had 8 core
 |---|---|---|
 | Uniform | 4,491; 6,303 | 5,066; 4,692 |
 | Zipf 0.99 | 520; 781 | 5,284; 5,947 |
-| Uniform, and one sailing in a fifth | 4,310 | 3,906 |
+| Uniform, and one sailing in a fifth | 4,310; 3,928 | 3,906; 4,080 |
 
 The cores are the limit, except for exclusive rows at Zipf 0.99, where hundreds of bookings also fail. Equal loads differ by up to 40% between runs, so the 70% that was the goal for skewed loads is met, but the rest is noise. The sailing is a counter in the exclusive workload, so it shares its lock there too.
 

@@ -90,6 +90,12 @@ one build, and each is the final code without one condition.
 - **Exclusive writers saturate first.** Each needs the row drained, so one row took about 120 a second beside its adds, against 380 alone. In the closed loop their
   backlog then holds most tasks, at a p99 of 1.4 s, as with exclusive locks only. `xalog_whole_row_conflicts_total` shows it.
 
+## Cost for other workloads
+
+Not isolated. A build with field updates and that hour's other changes, to replies and the log writer among them, committed less than `4f113357` in 4 s of a saturated
+single node on tmpfs. With `one-counter.toml` on 50,000 keys it had 0.90; 0.82; 1.00 of the commits, and without the counter 0.89; 0.95; 0.86. So counters have lost nothing
+measurable by themselves. The larger `KeyLock` and the further steps of each lock request may be part of the common tenth.
+
 ## Not built
 
 A prefetch of the held rows after a promotion. Their commits read them concurrently, and a hot row is read by its first update.

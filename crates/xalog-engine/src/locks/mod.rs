@@ -23,6 +23,7 @@ mod ranges;
 #[cfg(test)]
 mod tests;
 mod wait_queue;
+mod writer_sweep;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

@@ -8,7 +8,7 @@ use xalog_proto::{DeleteRange, Operation, OperationResult, RangeSummary};
 
 use crate::{
     format::{
-        keys::{KeyRange, to_successor, to_user_key},
+        keys::{KeyRange, to_user_key},
         records::ReplacedValue,
     },
     locks::{Acquisition, LockMode, WaitLimit},
@@ -54,10 +54,9 @@ impl OperationExecutor<'_> {
         let batch = self.plan_batch(&range, key_limit).await?;
         self.node.environment.yield_at("range_delete.before_locks").await;
         let mut summary = RangeSummary { is_exact: true, ..RangeSummary::default() };
-        for keys in batch.keys.chunks(YIELD_INTERVAL) {
-            tokio::task::yield_now().await;
-            self.try_lock_keys(keys, &mut summary.skipped_keys)?;
-        }
+        tokio::task::yield_now().await;
+        self.try_lock_keys(batch.keys, &mut summary.skipped_keys)?;
+        tokio::task::yield_now().await;
         if !batch.plan.is_current(&self.node.state.index) {
             self.look_up_locked_keys().await?;
         }
@@ -122,17 +121,9 @@ impl OperationExecutor<'_> {
 
     /// Shortens `range` if it has too many.
     fn list_writer_keys(&self, range: &mut KeyRange) -> Vec<Key> {
-        let (mut keys, mut remainder) = (Vec::new(), range.clone());
-        while remainder.start < remainder.end
-            && let (Some(key), _) =
-                self.node.locks.find_writer_key(&remainder, Direction::Ascending, |_| true)
-        {
-            if keys.len() == MAX_DELETE_BATCH_WRITER_COUNT {
-                range.end = key;
-                break;
-            }
-            remainder.start = to_successor(&key);
-            keys.push(key);
+        let mut keys = self.node.locks.list_first_writer_keys(range, MAX_DELETE_BATCH_WRITER_COUNT + 1);
+        if keys.len() > MAX_DELETE_BATCH_WRITER_COUNT {
+            range.end = keys.pop().expect("the list is not empty");
         }
         keys
     }
@@ -140,22 +131,26 @@ impl OperationExecutor<'_> {
     /// Locks the keys that are available now. The batch's own commit follows every decision that has released one.
     fn try_lock_keys(
         &self,
-        keys: &[(Key, Option<Entry>)],
+        keys: Vec<(Key, Option<Entry>)>,
         skipped_keys: &mut Vec<Vec<u8>>,
     ) -> Result<(), RequestError> {
         let (locks, mut workspace) = (&self.node.locks, self.lock_workspace()?);
-        keys.iter().for_each(|(key, _)| locks.prefetch_key(key));
-        for (key, entry) in keys {
+        for (key, _) in &keys {
+            locks.prefetch_key(key);
             self.charge_lock(&mut workspace, to_user_key(key).len())?;
-            let mode = LockMode::Exclusive;
-            if let Acquisition::Granted(_) = locks.acquire_key(key, self.owner, mode, WaitLimit::NO_WAIT) {
-                let committed = Some(entry.and_then(|entry| ReplacedValue::from_value(entry.value)));
-                workspace.keys.insert(key.clone(), KeyState { mode, committed, write: None });
-            } else {
-                locks.release_key(key, self.owner, 0);
-                skipped_keys.push(to_user_key(key).to_vec());
-            }
         }
+        let try_lock = |(key, entry): (Key, Option<Entry>)| {
+            let mode = LockMode::Exclusive;
+            if let Acquisition::Granted(_) = locks.acquire_key(&key, self.owner, mode, WaitLimit::NO_WAIT) {
+                let committed = Some(entry.and_then(|entry| ReplacedValue::from_value(entry.value)));
+                return Some((key, KeyState { mode, committed, write: None }));
+            }
+            locks.release_key(&key, self.owner, 0);
+            skipped_keys.push(to_user_key(&key).to_vec());
+            None
+        };
+        // A map that is built from ordered keys needs no search for each.
+        workspace.keys.append(&mut keys.into_iter().filter_map(try_lock).collect());
         Ok(())
     }
 

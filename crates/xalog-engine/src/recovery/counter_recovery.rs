@@ -137,10 +137,6 @@ impl HeldCounters {
         Ok(())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn get_committed(&self, key: &Key) -> Option<CommittedValue> {
         self.0.get(key).map(|counter| counter.committed)
     }

@@ -95,13 +95,9 @@ impl RestoredLocks {
                 .try_for_each(|branch| self.add_branch(&branch.vote))?;
             shard.prepared.values_mut().for_each(|branch| self.add_reservations(branch));
         }
-        if !recovered.counters.is_empty() {
-            for shard in recovered.state.branches.lock_each_shard() {
-                shard
-                    .prepared
-                    .values()
-                    .try_for_each(|branch| self.load_counters(branch, &recovered.counters))?;
-            }
+        for shard in recovered.state.branches.lock_each_shard() {
+            let mut holders = shard.prepared.values().filter(|branch| !branch.escrow_rows.is_empty());
+            holders.try_for_each(|branch| self.load_counters(branch, &recovered.counters))?;
         }
         Ok(())
     }

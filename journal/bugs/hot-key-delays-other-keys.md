@@ -6,7 +6,7 @@ Scripts: none
 
 **Found by:** a model that read the manual and the journal of 0.3.0.
 
-Two causes are [fixed](../saturated-rows.md): retries took every thread of a server, and keys with a backlog reduced the clients' concurrency limit. Other keys' p99 fell from 9 s to between 38 and 1,122 ms under Narayana, against 24 to 29 ms with uniform keys.
+Two causes are [fixed](../saturated-rows.md): retries took every thread of a server, and keys with a backlog reduced the clients' concurrency limit. Other keys' p99 fell from 9 s to between 38 and 51 ms under Narayana, against 24 to 29 ms with uniform keys. With JVMs that had run for only 15 s, it was about 1 s.
 
 Each booking of the excess still runs one attempt before it is refused. Where those fill the CPUs, other bookings queue behind them. They also share one concurrency limit, which a key whose readers keep its writers out still reduces. A Java or Python server that does not state its thread pool has the first cause too.
 

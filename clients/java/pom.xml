@@ -24,6 +24,7 @@
     <module>manager-tests</module>
     <module>spring-boot-starter</module>
     <module>spring-boot-4-tests</module>
+    <module>records</module>
     <module>example</module>
     <module>benchmark</module>
     <module>jta-check</module>

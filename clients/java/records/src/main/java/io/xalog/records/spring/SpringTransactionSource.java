@@ -1,0 +1,32 @@
+package io.xalog.records.spring;
+
+import io.xalog.client.XalogClient;
+import io.xalog.client.XalogSession;
+import io.xalog.records.TransactionSource;
+import io.xalog.spring.XalogNodes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** Begins transactions through Spring, so that its JDBC and JPA support, and the starter's checks, apply. */
+record SpringTransactionSource(XalogNodes nodes, JtaTransactionManager manager) implements TransactionSource {
+    @Override
+    public XalogClient getClient(String storeName) {
+        return nodes.getClient(storeName);
+    }
+
+    /** Spring's own flag is unset if JTA began the transaction. */
+    @Override
+    public boolean hasTransaction() {
+        return TransactionSource.fromFleet(nodes.getFleet(), manager.getTransactionManager()).hasTransaction();
+    }
+
+    @Override
+    public <R> R callTransaction(Function<Function<String, XalogSession>, R> work) {
+        Map<String, XalogSession> sessions = new HashMap<>();
+        return new TransactionTemplate(manager)
+                .execute(status -> work.apply(storeName -> sessions.computeIfAbsent(storeName, nodes::getSession)));
+    }
+}

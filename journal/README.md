@@ -132,6 +132,7 @@ An option marked † was rejected by argument, and not built.
 | [Java XA errors](java-xa-error-codes.md) | `XAER_RMFAIL` while in doubt; a serializable resource | `xaAssumeRecoveryComplete`† |
 | [One XAResource](java-single-resource.md) | A one-phase commit runs the one-sync protocol | A resource for each store, as the default |
 | [JVMs without a disk](ordered-ids.md) | A rename at the vote, and one watermark for each node | A released range for each dead JVM |
+| [Typed records](typed-records.md) | CBOR rows whose conditions travel with the vote; each write checks its table's catalog row | Trusting the deployment during an index build†; checking only the updated field's name |
 | [Supported pools](java-supported-resources.md) | A short tested list, and refusals | Guards that inspect call stacks |
 | [The client's CPU time](java-client-cpu.md), and [JTA measurements](jta-measurements.md) | One network thread for all stores | Commits from that thread; delayed commits |
 | [The Java transport](java-transport.md) | A thin gRPC channel on Netty's HTTP/2 codec | grpc-java's channel; sockets of our own |

@@ -9,12 +9,18 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>xalog-example</artifactId>
-  <description>A booking across two xalog nodes under Narayana.</description>
+  <description>A freight service on three stores, with typed records under Spring Boot.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.xalog</groupId>
-      <artifactId>xalog-narayana</artifactId>
+      <artifactId>xalog-spring-boot-starter</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.xalog</groupId>
+      <artifactId>xalog-records</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.xalog</groupId>
@@ -34,11 +40,18 @@
         <configuration>
           <archive>
             <manifest>
-              <mainClass>io.xalog.example.BookingExample</mainClass>
+              <mainClass>io.xalog.example.FreightApplication</mainClass>
               <addClasspath>true</addClasspath>
               <classpathPrefix>lib/</classpathPrefix>
             </manifest>
           </archive>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Narayana reads its settings once in a JVM. -->
+          <reuseForks>false</reuseForks>
         </configuration>
       </plugin>
     </plugins>

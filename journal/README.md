@@ -92,6 +92,7 @@ An option marked † was rejected by argument, and not built.
 | [Field updates](field-updates.md) | Escrow on byte ranges, in the key's lock queue; a contended row alternates between its readers and its adds | First in, first out; queued votes†; timestamped writes†; a copy of the row in each vote† |
 | [Field updates in the clients](field-update-clients.md) | With the vote; the protocol version is checked for each stream; the history checker treats a field as a counter | An immediate request†; refusing older nodes† |
 | [Scans](scans.md) | Disjoint range locks and remembered gaps; one algorithm over bounds for both directions | A saved scan position; merging ranges in the lock table |
+| [Range deletes](range-delete.md) | Batches of ordinary tombstones in the store, which skip locked keys; estimates from sampled index blocks | Smaller batches; writers from the range table; range tombstones† |
 | [Lock release](lock-release.md) | Before the commit's sync: 44 to 74% more updates of one key | After it, which is simpler |
 | [Flow control](flow-control.md) | Own gRPC framing, with memory budgets | tonic's framing, which exceeded a 1 GiB cap |
 | [Admission queue](admission-queue.md) | One short queue that refuses the excess, so that decisions pass throttled branches | Pausing the stream; one bound for all clients†; an estimated rate† |

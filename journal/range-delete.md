@@ -22,16 +22,16 @@ For the cleanup after a move, `run_delete_range` is where a batch would first lo
 
 ## Measurements
 
-One group of three processes on 8 cores of an AMD EPYC, on loopback, with one disk (append and sync 0.2 to 1 ms) that other builds used meanwhile. It has 14 million rows with keys of 23 bytes and values of 60. These builds have no link-time optimization. The runs are short and were not alternated, so they rank options and no more. Rates are in thousands of rows a second.
+One group of three processes on 8 cores of an AMD EPYC, on loopback, with one disk (append and sync 0.2 to 1 ms) that other builds used meanwhile. It has 14 million rows with keys of 23 bytes and values of 60. Only the last column has the link-time optimization of the release profile. The runs are short and were not alternated, so they rank options and no more. Rates are in thousands of rows a second.
 
-| | First version, `385f6c67`, in two sessions | Now |
-|---|---|---|
-| A Python loop of `scan` and batched deletes, 100,000 rows | 61 to 76 | 65 to 67 |
-| `xalog delete`, 600,000 rows | 307, 341, 328; 258, 263, 255 | 399, 393, 378 |
-| Python, 300,000 rows | 231, 302, 238; 222, 231, 218 | 350, 327, 289 |
-| Java, 1 million rows | 228; 222 | 258 |
-| `xalog delete`, 7 million rows in 25 to 42 s, with the cleaner running | 243; 169 | 275 |
-| Batches of 256, 1,024 and 2,048 keys, from Python | 76 to 99; 154 to 191; 194 to 246 | 80 to 86; 193 to 237; 267 to 307 |
+| | First version, `385f6c67`, in two sessions | Now | Now, in the release profile |
+|---|---|---|---|
+| A Python loop of `scan` and batched deletes, 100,000 rows | 61 to 76 | 65 to 67 | 64 to 82 |
+| `xalog delete`, 600,000 rows | 307, 341, 328; 258, 263, 255 | 399, 393, 378 | 484, 438, 399 |
+| Python, 300,000 rows | 231, 302, 238; 222, 231, 218 | 350, 327, 289 | 356, 339, 396 |
+| Java, 1 million rows | 228; 222 | 258 | 358 |
+| `xalog delete`, 6 or 7 million rows in 13 to 42 s, with the cleaner running | 243; 169 | 275 | 464 |
+| Batches of 256, 1,024 and 2,048 keys, from Python | 76 to 99; 154 to 191; 194 to 246 | 80 to 86; 193 to 237; 267 to 307 | 107 to 113; 284 to 288; 392 to 443 |
 
 100 rows take 4 ms from Python or Java, and 16 ms from the command line. `scan --keys-only` prints 1.7 million rows/s, and `scan` 0.7 million.
 
@@ -39,15 +39,15 @@ The first version asked the range table for writers. That made each of the batch
 
 The harness ran 5,000 bookings/s on other keys in an open loop, for 2 s each time. No booking failed or was retried.
 
-| Bookings | Deletes | p99 in ms, first version | p99 in ms, now |
-|---|---|---|---|
-| Alone | | 4.7, 4.6, 8.0; 8.3, 5.4, 20.1 | 5.9, 6.5, 25.2 |
-| Beside batches of 2,048 | 186 to 210; now 234 to 237 | 8.8, 8.6, 14.1; 27.0, 11.2, 20.9 | 16.1, 10.6, 17.5 |
-| Beside batches of 512 | 94 to 120; now 86 to 119 | 8.0, 8.9, 12.0; 24.6, 17.0, 25.0 | 11.3, 12.2, 15.1 |
+| Bookings | Deletes | p99 in ms, first version | p99 in ms, now | In the release profile: deletes; p99 |
+|---|---|---|---|---|
+| Alone | | 4.7, 4.6, 8.0; 8.3, 5.4, 20.1 | 5.9, 6.5, 25.2 | 6.6, 5.5, 5.3 |
+| Beside batches of 2,048 | 186 to 210; now 234 to 237 | 8.8, 8.6, 14.1; 27.0, 11.2, 20.9 | 16.1, 10.6, 17.5 | 321, 299, 389; 10.9, 13.7, 10.0 |
+| Beside batches of 512 | 94 to 120; now 86 to 119 | 8.0, 8.9, 12.0; 24.6, 17.0, 25.0 | 11.3, 12.2, 15.1 | 132, 116, 148; 12.0, 12.8, 7.1 |
 
 The guess was that smaller batches would protect the p99. They halved the rate and gained nothing beyond the noise, so the size is 2,048.
 
-**The goal is missed.** A batch takes 5 to 7 ms: about 2 ms for the round trip and the replicated sync, and the rest on one request thread, in sequence. 500,000 rows/s needs 4.1 ms. About a third of that thread's time sorts the new tombstones into the memtable's key order, which every later scan does although they are behind its start. The next steps are to skip that sort, and to overlap one batch's scan with the previous one's sync. Compaction, the cleaner and checkpoints take as much CPU time again.
+**The goal is missed,** by 3 to 20% from the command line, and by more beside bookings. A batch takes 4.2 to 5.1 ms: about 2 ms for the round trip and the replicated sync, and the rest on one request thread, in sequence. 500,000 rows/s needs 4.1 ms. Without link-time optimization, about a third of that thread's time sorts the new tombstones into the memtable's key order, which every later scan does although they are behind its start. The next steps are to skip that sort, and to overlap one batch's scan with the previous one's sync. Compaction, the cleaner and checkpoints take as much CPU time again.
 
 ## Estimates
 

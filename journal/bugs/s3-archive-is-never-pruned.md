@@ -7,7 +7,7 @@ Status: fixed
 - **Cause:** The upload timeout replaced every request body by slices, to see its progress. `hyper` sends a stream of slices in chunks unless a header states the length, and `object_store` sets that header only for `PutObject`.
 - **Why no test saw it:** The test set `AWS_TIMEOUT`, which bypasses that code, and it waited only for the marker that precedes the deletion.
 - **Fix:** Only `PutObject` takes the upload timeout. Every other request keeps its body, and has `object_store`'s own read timeout.
-- **Test:** `full_scale_s3_archive_in_minio_survives_races_and_an_outage_and_is_pruned`, and its twin for SeaweedFS. Both prune with the default timeouts, and wait until the bucket's listing lacks the first round.
+- **Test:** `full_scale_s3_archive_in_minio_survives_races_and_an_outage_and_is_pruned`, and its twin for SeaweedFS. Both prune with the default timeouts, and wait until the bucket's listing lacks the first base.
 
 ## The other requests
 

@@ -12,8 +12,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import tomli
-
 _MAX_FILE_SIZE = 1 << 20
 _MAX_STORE_COUNT = 1024
 _MAX_ADDRESS_COUNT = 16
@@ -46,6 +44,8 @@ def read_contents(path: Path) -> bytes:
 
 def parse_stores(path: Path, contents: bytes, previous: Mapping[str, FleetStore]) -> dict[str, FleetStore]:
     """Returns the stores by name. Refuses a change of the name or ID of one in previous."""
+    # A program without a fleet file needs no TOML parser.
+    import tomli
 
     def create_error(line_number: int, reason: str) -> FleetFileError:
         return FleetFileError(f'invalid fleet file "{path}", line {line_number}: {reason}')
@@ -72,6 +72,8 @@ def parse_stores(path: Path, contents: bytes, previous: Mapping[str, FleetStore]
 
 def _find_line_number(text: str, key_path: tuple[str | int, ...]) -> int:
     """tomli reports no positions, so this searches for the first lines whose document has the key."""
+    import tomli
+
     lines = text.split("\n")
 
     def has_key(line_count: int) -> bool:

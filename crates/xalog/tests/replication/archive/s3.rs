@@ -41,9 +41,10 @@ fn send_request(method: &str, url: &str) -> Option<String> {
     output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
 }
 
-fn list_first_round_object(endpoint: &str) -> String {
+/// A store's bases precede its chunks.
+fn list_first_base_object(endpoint: &str) -> String {
     let listing =
-        send_request("GET", &format!("{endpoint}/bucket?list-type=2&prefix=fleet%2Frounds%2F")).unwrap();
+        send_request("GET", &format!("{endpoint}/bucket?list-type=2&prefix=fleet%2Fstores%2F")).unwrap();
     let keys = listing.split("<Key>").skip(1).map(|rest| rest.split_once('<').unwrap().0);
     keys.min().unwrap().into()
 }
@@ -129,14 +130,14 @@ async fn check_archive(create_server_command: fn(&Path, [u16; 8]) -> Command) {
             == read_rows(&client).await
     );
 
-    let first_round_object = list_first_round_object(&archive.variables[0].1);
+    let first_base_object = list_first_base_object(&archive.variables[0].1);
     // With the default timeouts, requests take another path.
     archive.variables.pop();
     let _archiver = archive.start_archiver(&endpoints, &["--retention", "2s", "--base-interval", "2s"]);
     wait_for_restorable_time(&archive, "from", &format_time(get_unix_time_ms())).await;
-    wait_until("the first round is deleted", async || {
+    wait_until("the first base is deleted", async || {
         assert!(!archive.read_log().contains("cannot prune"), "{}", archive.read_log());
-        list_first_round_object(&archive.variables[0].1) != first_round_object
+        list_first_base_object(&archive.variables[0].1) != first_base_object
     })
     .await;
     archive.variables[3].1 = "wrong-secret".into();

@@ -37,6 +37,23 @@ def test_failed_operation_rolls_back_the_whole_branch(client, xid):
     assert list(client.scan()) == []
 
 
+def test_large_batch_keeps_its_results_and_indexes_across_requests(client):
+    value = bytes(1 << 20)
+    batch = build_puts(5, value)
+    batch.get(b"000000")
+    batch.add(b"sum", 7)
+    assert len(batch) == 7
+    assert len(batch._requests) > 1
+    with client.begin_transaction() as transaction:
+        assert transaction.execute(batch) == [None] * 5 + [value, 7]
+    batch = build_puts(5, b"x" * len(value))
+    batch.check(b"000001", value)
+    with pytest.raises(xalog.ConditionFailedError) as failure:
+        client.begin_transaction().execute(batch)
+    assert failure.value.operation_index == 5
+    assert client.get(b"000000") == value
+
+
 @pytest.mark.parametrize(
     "call", [lambda session: session.execute([(b"a", b"b")]), lambda session: session.get_many(b"key")]
 )

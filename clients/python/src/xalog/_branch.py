@@ -20,7 +20,14 @@ from xalog._decisions import (
     resolve_outcome,
     send_decision,
 )
-from xalog._errors import AlreadyDecidedError, ErrorCode, OutcomeUnknownError, UnavailableError, XalogError
+from xalog._errors import (
+    AlreadyDecidedError,
+    ConditionFailedError,
+    ErrorCode,
+    OutcomeUnknownError,
+    UnavailableError,
+    XalogError,
+)
 from xalog._operations import (
     FieldAdd,
     FieldCheck,
@@ -144,17 +151,25 @@ class _Session(Reader):
 
     @_abort_on_exception
     def execute(self, batch: OperationBatch) -> list[bytes | int | None]:
-        """Runs the batch in one round trip, and returns what each operation's own method would.
+        """Runs the batch, and returns what each operation's own method would.
 
         The node accepts 100,000 operations in one transaction, whose keys and values have 65 MiB together.
         """
         if not isinstance(batch, OperationBatch):
             raise TypeError(f"batch is {type(batch).__name__}; expected OperationBatch")
-        operations = batch._operations
-        return [
-            decode_sum(result) if operation.HasField("add") else decode_value(result)
-            for operation, result in zip(operations, self._run_operations(lambda: operations), strict=True)
-        ]
+        values: list[bytes | int | None] = []
+        try:
+            for operations in batch._requests:
+                values += [
+                    decode_sum(result) if operation.HasField("add") else decode_value(result)
+                    for operation, result in zip(
+                        operations, self._run_operations(operations.copy), strict=True
+                    )
+                ]
+        except ConditionFailedError as error:
+            error.operation_index += len(values)
+            raise
+        return values
 
     def rollback(self) -> None:
         """Rolls back an active branch, and does nothing otherwise.

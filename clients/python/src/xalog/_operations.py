@@ -8,6 +8,9 @@ from dataclasses import KW_ONLY, dataclass
 
 from xalog.v1 import xalog_pb2 as proto
 
+# protobuf and gRPC copy a request several times, and the allocator maps new pages for each copy of a large one.
+_REQUEST_VALUE_SIZE = 1 << 20
+
 
 @dataclass(frozen=True)
 class FieldAdd:
@@ -100,42 +103,51 @@ def decode_sum(result: proto.OperationResult) -> int:
 
 
 class OperationBatch:
-    """Operations that a transaction's or a branch's `execute` runs in their order, in one round trip.
+    """Operations that a transaction's or a branch's `execute` runs in their order.
 
-    The methods have the meanings of a transaction's, and send nothing. A batch can be executed repeatedly.
+    They take one round trip for each MiB of values. The methods have the meanings of a transaction's,
+    and send nothing. A batch can be executed repeatedly.
     """
 
     def __init__(self) -> None:
-        self._operations: list[proto.Operation] = []
+        self._requests: list[list[proto.Operation]] = [[]]
+        self._last_request_size = 0
 
     def __len__(self) -> int:
-        return len(self._operations)
+        return sum(map(len, self._requests))
+
+    def _append_operation(self, operation: proto.Operation, value_size: int = 0) -> None:
+        if self._last_request_size and self._last_request_size + value_size > _REQUEST_VALUE_SIZE:
+            self._requests.append([])
+            self._last_request_size = 0
+        self._requests[-1].append(operation)
+        self._last_request_size += value_size
 
     def get(self, key: bytes, *, read_committed: bool = False) -> None:
-        self._operations.append(build_get(key, read_committed=read_committed))
+        self._append_operation(build_get(key, read_committed=read_committed))
 
     def get_ranges(self, key: bytes, *ranges: tuple[int, int], read_committed: bool = False) -> None:
-        self._operations.append(build_ranged_get(key, ranges, read_committed))
+        self._append_operation(build_ranged_get(key, ranges, read_committed))
 
     def get_for_update(self, key: bytes) -> None:
-        self._operations.append(build_get(key, for_update=True))
+        self._append_operation(build_get(key, for_update=True))
 
     def put(self, key: bytes, value: bytes) -> None:
-        self._operations.append(build_put(key, value))
+        self._append_operation(build_put(key, value), len(value))
 
     def delete(self, key: bytes) -> None:
-        self._operations.append(build_delete(key))
+        self._append_operation(build_delete(key))
 
     def add(self, key: bytes, delta: int, *, minimum: int | None = None) -> None:
-        self._operations.append(build_add(key, delta, minimum))
+        self._append_operation(build_add(key, delta, minimum))
 
     def increment(
         self, key: bytes, delta: int, *, minimum: int | None = None, maximum: int | None = None
     ) -> None:
-        self._operations.append(build_increment(key, delta, minimum, maximum))
+        self._append_operation(build_increment(key, delta, minimum, maximum))
 
     def update(self, key: bytes, *fields: FieldAdd | FieldCheck) -> None:
-        self._operations.append(build_update(key, fields))
+        self._append_operation(build_update(key, fields))
 
     def check(self, key: bytes, expected_value: bytes | None) -> None:
-        self._operations.append(build_check(key, expected_value))
+        self._append_operation(build_check(key, expected_value), len(expected_value or b""))

@@ -64,3 +64,16 @@ So versions before 42.7.13 are refused beside xalog, and the starter fails at it
 | A Spring Boot application with pgjdbc 42.7.11 | Its startup fails, and names the property |
 
 Of the 24 open bugs, 11 went with the checks that caused them, 5 are refusals, 6 are JPA's own behaviour, and 2 are rule 3. Those were classified by reading; their own triggers were not run under `JpaTransactionManager`.
+
+## A model tester's run
+
+5,244 programs ran on real processes with two `EntityManagerFactory` beans, under Spring Boot 3.5 and again under 4.2, with equal counts. They combined `increment` or `submitWithVote`, JDBC or entities, five phases from the method's body to an interposed synchronization, the hooks after completion, `REQUIRES_NEW`, retries, open-in-view, failures and timeouts. The checker compared both stores, both tables and the caller's result.
+
+| Programs | Result |
+|---|---|
+| 4,866 | Whole, as the caller was told |
+| 250 | Refused whole: `getSession` in a hook without a transaction, or an `EntityManager`'s first use in an interposed synchronization |
+| 48 | Rolled back whole after a timeout. Hibernate then throws from the `close` of the request's `EntityManager`, because the rollback ran on another thread |
+| 80 | Under open-in-view, a JTA `Synchronization` changed an entity after Hibernate's flush, and the change was lost while the stores committed. `JpaTransactionManager` has no such hook, and detecting it needs the entity tracking, so the manual lists it |
+
+In 32 more, work after, inside and around a transaction that timed out committed whole. 1,200 concurrent bookings with `submitWithVote` beside JDBC, in four orders, sold exactly their 600 slots. One bug was fixed: [an entity inside a DTO](bugs/retry-repeats-change-of-entity-in-dto.md).

@@ -106,6 +106,6 @@ final class EarlierEntities {
                 .anyMatch(type -> SPRING_DATA_PAGE_NAMES.contains(type.getName()))) {
             return StreamSupport.stream(elements.spliterator(), false);
         }
-        return Stream.empty();
+        return EntityFields.streamValues(value);
     }
 }

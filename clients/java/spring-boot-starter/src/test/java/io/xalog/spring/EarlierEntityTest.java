@@ -84,6 +84,35 @@ class EarlierEntityTest extends EntityFixture {
         });
     }
 
+    private record VoyageRecord(String note, Voyage voyage) {
+    }
+
+    private record Command<T>(T payload) {
+    }
+
+    private static class BaseForm {
+        BaseForm nextForm = this;
+        Map<String, ? extends List<VoyageRecord[]>> records;
+    }
+
+    private static final class VoyageForm extends BaseForm {
+        private Iterable<?> unrelatedValues;
+    }
+
+    @Test
+    void entityInsideADtoIsFoundInTheArguments() {
+        for (Voyage voyage : new Voyage[] {new Voyage(), null}) {
+            VoyageRecord voyageRecord = new VoyageRecord("note", voyage);
+            VoyageForm form = new VoyageForm();
+            form.records = Map.of("key", List.<VoyageRecord[]>of(new VoyageRecord[] {voyageRecord}));
+            form.unrelatedValues = List.of(new Voyage());
+            for (Object argument : List.of(voyageRecord, new Command<>(voyage), List.of(new Command<>(form)))) {
+                assertEquals(voyage != null, EarlierEntities.mayExistInArguments(new Object[] {argument}));
+            }
+        }
+        assertFalse(EarlierEntities.mayExistInArguments(new Object[] {jpaContext, plainTemplate, observers.get(0)}));
+    }
+
     @Test
     void retriesAroundTheBookingLeaveTheControllerWithNoStaleEntity() throws Throwable {
         AtomicInteger attemptCount = new AtomicInteger();

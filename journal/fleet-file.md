@@ -63,3 +63,31 @@ A fleet is loaded through the same clients, and Python's had one round trip for 
 | 60 of 1 MiB | 320 to 490 | 740 to 810 | 190 to 270 | 210 to 350 |
 
 A batch of large values is slower than single calls. It was not profiled; the batch copies each value once more, and into larger buffers.
+
+## A model tester's run
+
+All on real processes of a debug build, with mutual TLS unless it says otherwise.
+
+| Check | Result |
+|---|---|
+| Two groups became eight under three JVMs, two of them with two-phase commits, beside an archiver and a resolver. One JVM was killed after each addition. Then all six voters of two groups were replaced | 11,605 acknowledged transactions, none lost or split. 22 failed, all on a group that was stopped on purpose. The archive stayed restorable until that stop. The checker reported a row that was deleted from its input |
+| Three Spring JVMs died in a two-phase commit on a new store, restarted on the older file, and got the new one later | Two commits and one rollback, each whole. The new store's branches waited 130 s for Narayana's periodic scan |
+| Six `replace-member` commands killed after 12 to 432 ms and repeated; concurrent additions and removals; a read-only file | The file matched the group after each, or the command printed the missing addresses |
+| A single node moved under an archiver | It waits for `--accept-history-change`, which the manual now says. A group that restarts on wholly new addresses elects no leader |
+| 24 variants of a file, through `members` and Java | Both read 18 as expected, and refused the same 6 with their line |
+| Aliases and older variables | Three bugs: [the stop check](bugs/stop-check-misses-alias.md), [`register-stores`](bugs/register-stores-keeps-one-address.md) and [`XALOG_ENDPOINT`](bugs/fleet-variable-redirects-command.md) |
+
+`status` and `members` on 100 groups without TLS took 1.1 to 7.4 s, of which the command used 0.25 to 0.43 s of CPU time. The 300 idle nodes kept their eight cores 72 to 82% busy, and held 6 GB in tmpfs. A wrong guess was that the kernel stalls the command while its table of descriptors grows: against 300 silent sockets it ended 0.1 s after its timeout. So the time is spent waiting for the nodes, but why some take seconds was not isolated.
+
+A file that is truncated between two stores stays valid. A backup into a new directory took two of three stores and exited with 0; one into the previous directory was refused. A count in the file† would not detect an outdated copy, which has the same effect and is far more likely than a cut at one of the few valid bytes.
+
+The slow batch of large values spent 0.4 s in page faults, because each copy of a 60 MiB request gets new pages. `execute` now splits a batch by the size of its values. These are four alternating runs of 60 puts of 1 MiB, on tmpfs without TLS:
+
+| Values in a request | Batch, ms | Single puts, ms | The batch's page faults |
+|---|---|---|---|
+| All | 1,007 to 1,187 | 356 to 506 | 141,000 to 152,000 |
+| 4 MiB | 679 to 965 | 418 to 653 | 73,000 to 78,000 |
+| 2 MiB | 669 to 798 | 394 to 515 | 35,000 to 38,000 |
+| **1 MiB** | 551 to 765 | 374 to 611 | 17,000 |
+
+The batch is still slower than single puts, by 13 to 55%. Its remaining faults match its own copy of the values.

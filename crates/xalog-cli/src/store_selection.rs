@@ -1,6 +1,6 @@
-//! Which stores a subcommand uses. A flag overrides a variable, and `XALOG_FLEET` overrides the other variables.
+//! Which stores a subcommand uses. A flag overrides a variable, and variables must not contradict each other.
 
-use std::{path::PathBuf, time::Duration};
+use std::{env, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::{ArgMatches, Args, FromArgMatches, error::ErrorKind};
@@ -88,6 +88,21 @@ impl Selection {
 }
 
 impl SelectionFlags {
+    /// `XALOG_FLEET` is often set for a whole shell, so it must not redirect a command that is meant for another store.
+    fn check_variables(&self, file: &FleetFile) -> Result<()> {
+        let conflict = if self.fleet_flag.explicit_flags.contains("fleet") {
+            return Ok(());
+        } else if env::var_os("XALOG_ENDPOINT").is_some() {
+            "XALOG_FLEET and XALOG_ENDPOINT are both set"
+        } else if self.store_id.is_some_and(|store_id| file.get_fleet().find_by_id(&store_id).is_none()) {
+            "the file in XALOG_FLEET lacks the store in XALOG_STORE_ID"
+        } else {
+            return Ok(());
+        };
+        let message = format!("{conflict}; unset one, or choose with --store, --fleet or --endpoint");
+        Err(ExitStatus::InvalidArgument.with_message(message))
+    }
+
     /// With `has_endpoint_list`, the flag `--endpoints` has chosen the stores.
     pub fn select_stores(&self, has_endpoint_list: bool) -> Result<Selection> {
         let explicit_flags = &self.fleet_flag.explicit_flags;
@@ -118,7 +133,10 @@ impl SelectionFlags {
                 split_endpoint(endpoint).find_map(|address| fleet.find_by_address(address))
             }
             (None, None) if self.store.is_some() => None,
-            (None, None) => return Ok(Selection { connection, whole_fleet: Some(file.list_endpoints()) }),
+            (None, None) => {
+                self.check_variables(&file)?;
+                return Ok(Selection { connection, whole_fleet: Some(file.list_endpoints()) });
+            }
         };
         let Some(name) = self.store.as_ref().or(listed_store.map(|store| &store.name)) else {
             let reason = "it lists no such store; pass --store for a member that it lacks, such as a learner";

@@ -50,6 +50,14 @@ async fn identify_store(argument: &str, options: &ClientOptions) -> Result<Fleet
     if addresses.iter().all(|address| info.member_addresses.contains(address)) {
         addresses = info.member_addresses;
         addresses.sort();
+    } else if addresses.len() < info.member_addresses.len() {
+        // One alias, or a learner, would be the only address at which a starting client finds the group.
+        return Err(ExitStatus::InvalidArgument.with_message(format!(
+            "the store at {endpoint} has {} voters, which advertise {:?}; pass one of those addresses, or \
+             another address for each voter, joined by +",
+            info.member_addresses.len(),
+            info.member_addresses
+        )));
     }
     let id =
         info.point.unwrap_or_default().store_id.try_into().ok().context("the store's ID is not 16 bytes")?;

@@ -28,11 +28,11 @@ impl TestFleet {
         self.directory.path().join(name)
     }
 
-    /// `XALOG_ENDPOINT` and `XALOG_ENDPOINTS` are malformed, because `XALOG_FLEET` overrides them.
+    /// `XALOG_ENDPOINTS` is malformed, because `XALOG_FLEET` overrides it.
     fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.args(arguments.split(' ')).current_dir(&self.directory).env("XALOG_FLEET", "fleet.toml");
-        command.envs([("XALOG_ENDPOINT", "unused"), ("XALOG_ENDPOINTS", "unused")]);
+        command.env("XALOG_ENDPOINTS", "unused");
         command
     }
 
@@ -143,6 +143,43 @@ async fn commands_choose_their_stores_by_name() {
 }
 
 #[tokio::test]
+async fn variable_of_another_store_is_not_ignored() {
+    let (fleet, nodes) = (TestFleet::create(), [TestNode::start(), TestNode::start()]);
+    fleet.register_store("listed", &nodes[0].process.get_endpoint());
+    let run_with = |arguments: &str, name: &str, value: &str| -> CommandResult {
+        fleet.build_command(arguments).env(name, value).output().unwrap().into()
+    };
+    for (name, value) in
+        [("XALOG_ENDPOINT", nodes[1].process.get_endpoint()), ("XALOG_STORE_ID", "1".repeat(32))]
+    {
+        for command in ["put refused value", "finalize-upgrade"] {
+            run_with(command, name, &value).assert_failure(2, name);
+        }
+        for command in ["put key value --store listed", "put key value --fleet fleet.toml"] {
+            run_with(command, name, &value).assert_success();
+        }
+    }
+    let statuses = fleet.run_command("status --json").parse_json();
+    let listed_id = statuses[0]["store_id"].as_str().unwrap();
+    assert_eq!(run_with("get refused", "XALOG_STORE_ID", listed_id).exit_code, Some(3));
+}
+
+#[tokio::test]
+async fn stop_check_finds_a_machine_under_each_of_its_names() {
+    let (fleet, group, node) = (TestFleet::create(), TestGroup::start().await, TestNode::start());
+    let to_alias = |endpoint: String| endpoint.replace("127.0.0.1", "localhost");
+    fleet.register_store("group", &to_alias(group.get_endpoint()));
+    fleet.register_store("single", &node.process.get_endpoint());
+    fleet.run_command("status --safe-to-stop --hosts localhost").assert_failure(5, "2 of 2 stores");
+    let member = group.members[1].get_endpoint();
+    let command = format!("status --safe-to-stop --hosts {member},{}", to_alias(member.clone()));
+    wait_until("both names count as one member", async || {
+        fleet.run_command(&command).stdout.starts_with("the 1 members")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn membership_commands_keep_the_file_current() {
     let (fleet, mut group) = (TestFleet::create(), TestGroup::create(5));
     group.start_members().await;
@@ -156,6 +193,7 @@ async fn membership_commands_keep_the_file_current() {
 
     fleet.run_command(&format!("replace-member {} {}", addresses[0], addresses[3])).assert_success();
     fleet.run_command(&format!("add-member --learner {}", addresses[4])).assert_success();
+    fleet.run_command(&format!("register-stores {}", addresses[4])).assert_failure(2, "has 3 voters");
     assert_eq!(fleet.list_addresses("store-1"), list_endpoints(&group, &[1, 2, 3]));
     fleet.run_command(&format!("add-member {} --endpoint {}", addresses[4], addresses[2])).assert_success();
     assert_eq!(fleet.list_addresses("store-1"), list_endpoints(&group, &[1, 2, 3, 4]));

@@ -73,7 +73,7 @@ fn check_no_store_omitted(previous: &FleetManifest, store_ids: &[String]) -> Res
         return Ok(());
     };
     Err(ExitStatus::Refused.with_message(format!(
-        "--endpoints lacks store {}, which the previous backup found at {:?}; list it, or use another directory",
+        "--fleet or --endpoints lacks store {}, which the previous backup found at {:?}; list it, or use another directory",
         store.store_id, store.endpoint
     )))
 }

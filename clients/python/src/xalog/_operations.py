@@ -8,7 +8,7 @@ from dataclasses import KW_ONLY, dataclass
 
 from xalog.v1 import xalog_pb2 as proto
 
-# protobuf and gRPC copy a request several times, and the allocator maps new pages for each copy of a large one.
+# protobuf and gRPC copy a request several times, and each copy of a large one gets new pages.
 _REQUEST_VALUE_SIZE = 1 << 20
 
 

@@ -40,7 +40,7 @@ final class IndexBuilder<T extends Record> {
         for (Catalog<T>.Version version = readVersion(); !version.isReady(index); version = readVersion()) {
             Phase phase = version.row.getValue().findPhase(index);
             if (phase == null) {
-                // The builder's own rows and entries must be of the declaration that the other writers have.
+                // Refuses a JVM that lacks a stored index, and so has another release than the writers.
                 catalog.getWritableVersion();
                 changePhase(version, Phase.BUILDING);
             } else {
@@ -81,26 +81,33 @@ final class IndexBuilder<T extends Record> {
 
     /** Returns early if the catalog has changed since version. */
     private void runBatches(Catalog<T>.Version version, BatchRunner runner, Phase nextPhase) {
-        for (boolean hasMore = true; hasMore; ) {
-            hasMore = database.callTransaction(transaction -> {
-                if (!catalog.getVersion().row.equals(version.row)) {
-                    return false;
-                }
-                transaction.requireVersion(catalog, version);
-                Row<Progress> progress =
-                        progressTable.decodeRow(progressKey, transaction.getReader().readValue(progressKey));
-                List<StoreReader.Entry> batch =
-                        runner.runBatch(transaction, progress == null ? null : progress.getValue().nextKey());
-                if (!batch.isEmpty()) {
-                    Key nextKey = batch.get(batch.size() - 1).key().getSuccessor();
-                    Progress newProgress = new Progress(index.definition.name(), nextKey.bytes());
-                    transaction.writeValue(progressKey, progressTable.encodeRow(newProgress, null).bytes);
-                }
-                return batch.size() == BATCH_SIZE;
-            });
+        BatchResult result;
+        do {
+            result = database.callTransaction(transaction -> runBatch(transaction, version, runner));
+        } while (result == BatchResult.HAS_MORE);
+        if (result == BatchResult.COMPLETE) {
+            changePhase(version, nextPhase);
         }
-        changePhase(version, nextPhase);
     }
+
+    private BatchResult runBatch(RecordTransaction transaction, Catalog<T>.Version version, BatchRunner runner) {
+        if (!catalog.getVersion().row.equals(version.row)) {
+            return BatchResult.OTHER_VERSION;
+        }
+        transaction.requireVersion(catalog, version);
+        Row<Progress> progress = progressTable.decodeRow(progressKey, transaction.getReader().readValue(progressKey));
+        List<StoreReader.Entry> batch =
+                runner.runBatch(transaction, progress == null ? null : progress.getValue().nextKey());
+        if (!batch.isEmpty()) {
+            Key nextKey = batch.get(batch.size() - 1).key().getSuccessor();
+            Progress newProgress = new Progress(index.definition.name(), nextKey.bytes());
+            transaction.writeValue(progressKey, progressTable.encodeRow(newProgress, null).bytes);
+        }
+        return batch.size() == BATCH_SIZE ? BatchResult.HAS_MORE : BatchResult.COMPLETE;
+    }
+
+    /** OTHER_VERSION proves nothing, because another thread may have cached an older version. */
+    private enum BatchResult { HAS_MORE, COMPLETE, OTHER_VERSION }
 
     private interface BatchRunner {
         /** Returns what it has processed. nextKey is null for the first batch. */

@@ -33,7 +33,8 @@ final class KeyField {
                 + "LocalDate and enums", tableName, component.name(), component.type().getSimpleName());
     }
 
-    private static String findTypeName(Class<?> type) {
+    /** Returns null for a type that no key takes. */
+    static String findTypeName(Class<?> type) {
         return Enum.class.isAssignableFrom(type) ? "string" : TYPE_NAMES.get(Primitives.wrap(type));
     }
 

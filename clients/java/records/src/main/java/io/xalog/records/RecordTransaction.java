@@ -86,7 +86,7 @@ public final class RecordTransaction {
 
     /** Requires that the stored row still equals row, which it then does until the transaction ends. */
     public RecordTransaction requireRow(Row<?> row) {
-        database.checkTable(row.table);
+        checkTable(row.table);
         submitPendingUpdate();
         submitWrite(createRowCheck(row));
         return this;
@@ -101,7 +101,7 @@ public final class RecordTransaction {
     }
 
     <T extends Record> Row<T> modifyRow(Table<T> table, Key key, UnaryOperator<T> change) {
-        database.checkTable(table);
+        checkTable(table);
         Row<T> oldRow = table.decodeRow(key, getReader().readValue(key));
         if (oldRow == null) {
             throw RecordConditionException.reportMissingRow(key);
@@ -115,9 +115,16 @@ public final class RecordTransaction {
         return row;
     }
 
+    /** If this transaction is creating the catalog row, a read of it would wait for this transaction. */
+    private void checkTable(Table<?> table) {
+        if (!checkedVersions.containsKey(table)) {
+            database.checkTable(table);
+        }
+    }
+
     private RecordTransaction addStep(Object id, FieldUpdate.Step step) {
         Table<?> table = step.field().table;
-        database.checkTable(table);
+        checkTable(table);
         Key key = table.createKey(id);
         if (pendingUpdate == null || !pendingUpdate.key.equals(key) || pendingUpdate.isFull()) {
             submitPendingUpdate();

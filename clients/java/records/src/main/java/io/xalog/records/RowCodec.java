@@ -72,6 +72,11 @@ final class RowCodec {
 
     /** A row stores no class names, so it could not restore the value of an Object or an interface. */
     private void checkIsDecodable(String fieldName, JavaType type, Set<JavaType> visitedTypes) {
+        if (type.isMapLikeType()) {
+            checkArgument(KeyField.findTypeName(type.getKeyType().getRawClass()) != null,
+                    "%s.%s has map keys of the type %s; expected a type that an ID may have",
+                    tableName, fieldName, type.getKeyType().toCanonical());
+        }
         if (type.isContainerType()) {
             checkIsDecodable(fieldName, type.getContentType(), visitedTypes);
         } else if (type.isRecordType() && visitedTypes.add(type)) {

@@ -40,7 +40,10 @@ final class Sweeper<T extends Record> {
         leaseTable = Table.newInternalBuilder(table + "._lease", Lease.class, "shard").build();
     }
 
-    /** Expires every row that is due now, unless another JVM has its lease. Only logs a failure. */
+    /**
+     * Expires every row that is due now, unless another JVM has its lease. It only logs a failure, even a callback's
+     * Error, because the executor would silently cancel all later sweeps.
+     */
     void sweepShard(int shard, BooleanSupplier isStopped) {
         if (isStopped.getAsBoolean()) {
             return;
@@ -59,7 +62,7 @@ final class Sweeper<T extends Record> {
                 }
                 expireBatch(batches.next());
             }
-        } catch (RuntimeException failure) {
+        } catch (Throwable failure) {
             logFailure(index.getName(), failure);
         }
     }
@@ -89,7 +92,7 @@ final class Sweeper<T extends Record> {
                 rows.forEach(row -> expireRow(transaction, row));
                 return null;
             });
-        } catch (RuntimeException failure) {
+        } catch (Throwable failure) {
             if (rows.size() > 1) {
                 rows.forEach(row -> expireBatch(List.of(row)));
             } else if (reader.findRow(index.table, rows.get(0).key).equals(Optional.of(rows.get(0)))) {
@@ -106,7 +109,7 @@ final class Sweeper<T extends Record> {
                 "%s: the expiry callback must delete the row, or change its expiry field", index.table);
     }
 
-    private void logFailure(String subject, RuntimeException failure) {
+    private void logFailure(String subject, Throwable failure) {
         LOGGER.log(warningLimiter.tryAcquire() ? Level.WARNING : Level.DEBUG,
                 "cannot expire " + subject + "; the next sweep retries", failure);
     }

@@ -1,6 +1,5 @@
 package io.xalog.records;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.xalog.records.Stores.assertIndexMatchesRows;
 import static io.xalog.records.Stores.callInParallel;
 import static io.xalog.records.Stores.createRecords;
@@ -82,7 +81,7 @@ class ExpiryTest {
     void faultyCallbackCommitsNothingAndDelaysNoOtherRow() {
         Table<Hold> table = Table.newBuilder("faulty", Hold.class, "id").setExpiry("expiry", (transaction, row) -> {
             transaction.addToCounter(RETURNED_COUNT, 2, 1);
-            checkState(row.getValue().id() != 0, "the callback fails");
+            assertNotEquals(0, row.getValue().id(), "the callback throws an Error");
             if (row.getValue().id() != 1) {
                 transaction.deleteRow(row);
             }

@@ -85,6 +85,19 @@ class FieldTest {
     }
 
     @Test
+    void firstTransactionOfATableSeesItsOwnWrites() {
+        Table<Sailing> table = Table.newBuilder("first", Sailing.class, "id").build();
+        Records records = createRecords(table);
+        records.callTransaction(transaction -> {
+            // Exceeds the client's buffer, so the catalog row is locked before the commit.
+            IntStream.range(0, 2000).forEach(id -> transaction.insertRow(table, new Sailing(id, true, 1, "")));
+            return transaction.addToCounter(table.getField("freeTeu", long.class), 1, 2)
+                    .modifyRow(table, 1, old -> new Sailing(1, true, old.freeTeu() * 2, ""));
+        });
+        assertEquals(6, records.findRow(table, 1).orElseThrow().getValue().freeTeu());
+    }
+
+    @Test
     void twoVersionsOfARecordShareRows() {
         Table<OldSailing> oldTable = Table.newBuilder("versions", OldSailing.class, "id").build();
         Table<NewSailing> newTable = Table.newBuilder("versions", NewSailing.class, "id").build();

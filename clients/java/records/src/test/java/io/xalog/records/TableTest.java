@@ -44,6 +44,9 @@ class TableTest {
     record Untyped(long id, List<Object> values) {
     }
 
+    record RecordKeys(long id, Map<Part, Long> counts) {
+    }
+
     record TextCounter(long id, @Counter String text) {
     }
 
@@ -103,6 +106,8 @@ class TableTest {
                 "t.values has the type java.lang.Object", () -> Table.newBuilder("t", Untyped.class, "id"),
                 "t.text is a String", () -> Table.newBuilder("t", TextCounter.class, "id"))
                 .forEach((text, call) -> assertRefuses(IllegalArgumentException.class, text, call));
+        assertRefuses(IllegalArgumentException.class, "t.counts has map keys",
+                () -> Table.newBuilder("t", RecordKeys.class, "id"));
     }
 
     @Test
@@ -117,8 +122,7 @@ class TableTest {
                 "expected at most 4096", () -> Table.newBuilder("sailing", Sailing.class, "id").build()
                         .encodeRow(new Sailing(1, "x".repeat(4096), true, 1), null))
                 .forEach((text, call) -> assertRefuses(IllegalArgumentException.class, text, call));
-        assertEquals("sailing/(\\x22\\x1b[2J\\x0a\\x22)".replace("\\x22", "\""),
-                table.createKey("\u001b[2J\n").toString().replace("\\x22", "\""));
+        assertEquals("sailing/(\"\\x1b[2J\\x0a\")", table.createKey("\u001b[2J\n").toString());
     }
 
     @Test

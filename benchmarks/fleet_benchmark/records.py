@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import os
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -16,7 +17,7 @@ from .jta import JVM_OPTIONS
 from .network import list_local_hosts
 from .plan import BenchmarkError, Host, Plan, write_plan
 from .runner import LocalRunner
-from .sampling import Counters, add_counters, sample_process, sleep_until, subtract_counters
+from .sampling import Counters, add_counters, sample_cpus, sample_process, sleep_until, subtract_counters
 from .steps import HostSteps, read_output
 
 STORE_NAMES = ("inventory", "billing", "shipments")
@@ -58,12 +59,12 @@ class HoldRun:
         return process
 
     def sample_processes(self, jvms: list[subprocess.Popen[bytes]]) -> list[Counters]:
-        """Returns the sums of the JVMs and of the members."""
+        """Returns the sums of the JVMs, of the members and of the CPUs."""
         servers = [
             server for host in self.plan.hosts for server in HostSteps(self.plan, host, Path()).servers
         ]
         id_lists = [[jvm.pid for jvm in jvms], [server.find_process_id() or 0 for server in servers]]
-        return [add_counters(list(map(sample_process, process_ids))) for process_ids in id_lists]
+        return [*(add_counters(list(map(sample_process, ids))) for ids in id_lists), sample_cpus()]
 
     def measure_holds(self, variant: str) -> str:
         settings, hosts = self.settings, self.plan.client_hosts
@@ -81,7 +82,7 @@ class HoldRun:
             sleep_until(start_time)
             start_samples = self.sample_processes(jvms)
             sleep_until(start_time + settings.duration)
-            changes = list(map(subtract_counters, self.sample_processes(jvms), start_samples))
+            *changes, cpus = map(subtract_counters, self.sample_processes(jvms), start_samples)
             results = list(outputs)
 
         hold_count = sum(result[0] for result in results)
@@ -95,7 +96,9 @@ class HoldRun:
         return (
             f"{variant}: {len(latencies) / settings.duration:,.0f} holds/s;"
             f" p50 {p50:.1f} ms, p99 {p99:.1f} ms;"
-            f" CPU per hold {jvm_us + member_us:.0f} us: JVMs {jvm_us:.0f}, members {member_us:.0f}"
+            f" CPU per hold {jvm_us + member_us:.0f} us: JVMs {jvm_us:.0f}, members {member_us:.0f};"
+            f" CPUs {cpus.get('idle', 0) / sum(cpus.values()):.0%} idle,"
+            f" {cpus.get('steal', 0) / sum(cpus.values()):.0%} stolen"
         )
 
 
@@ -105,6 +108,8 @@ def read_result(process: subprocess.Popen[bytes]) -> list[int]:
 
 
 def main() -> None:
+    # So that the servers are stopped.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(
         description="Holds on one sailing, through typed records and by hand, in alternation. It needs root,"
         " and `mvn package` of clients/java/example. Options for other workloads and faults have no effect."

@@ -11,6 +11,7 @@ mod memory_defaults;
 mod narayana;
 mod output;
 mod private_files;
+mod records;
 mod removed_arguments;
 mod restore_time;
 mod transaction_xid;

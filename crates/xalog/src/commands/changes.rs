@@ -10,6 +10,7 @@ use std::{
 
 use clap::Args;
 use futures::{StreamExt, stream};
+use serde_json::json;
 use tokio::task::spawn_blocking;
 use xalog_client::ChangeFeed;
 use xalog_proto::CommittedBranch;
@@ -17,6 +18,7 @@ use xalog_proto::CommittedBranch;
 use crate::{
     arguments::ConnectionArguments,
     output::{append_escaped_bytes, append_json_bytes},
+    records,
 };
 
 /// The pages that are formatted in parallel. One thread escapes binary values at a third of a member's rate.
@@ -34,6 +36,9 @@ pub struct Arguments {
     /// Only changes to the keys that start with this
     #[arg(long)]
     prefix: Option<OsString>,
+    /// Keys and rows are those of typed records, such as sailing/(7), in arguments and in output
+    #[arg(long)]
+    records: bool,
     /// Stop after this many commits
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
@@ -46,14 +51,30 @@ pub struct Arguments {
 }
 
 /// A change has the members of a row of `export`, and a null value for a delete.
-fn append_json_commit(output: &mut Vec<u8>, commit: CommittedBranch) -> anyhow::Result<()> {
+fn append_json_commit(
+    output: &mut Vec<u8>,
+    commit: CommittedBranch,
+    has_records: bool,
+) -> anyhow::Result<()> {
     output.push(b'{');
     append_json_bytes(output, "position", commit.position.as_bytes())?;
     output.push(b',');
     append_json_bytes(output, "xid", commit.xid.unwrap_or_default().to_string().as_bytes())?;
     write!(output, r#","commit_time_unix_ms":{},"changes":["#, commit.commit_time_unix_ms)?;
     for (index, change) in commit.changes.iter().enumerate() {
-        output.extend(if index == 0 { "{" } else { ",{" }.as_bytes());
+        output.extend((index > 0).then_some(b','));
+        if has_records {
+            let mut object = match &change.value {
+                _ if change.is_value_damaged => json!({ "is_value_damaged": true }),
+                Some(_) => json!({}),
+                None => json!({ "value": null }),
+            };
+            let value = change.value.as_deref().filter(|_| !change.is_value_damaged);
+            records::insert_json_row(&mut object, &change.key, value);
+            serde_json::to_writer(&mut *output, &object)?;
+            continue;
+        }
+        output.push(b'{');
         append_json_bytes(output, "key", &change.key)?;
         output.push(b',');
         match &change.value {
@@ -66,7 +87,7 @@ fn append_json_commit(output: &mut Vec<u8>, commit: CommittedBranch) -> anyhow::
     Ok(writeln!(output, "]}}")?)
 }
 
-fn append_change_lines(output: &mut Vec<u8>, commit: CommittedBranch) -> io::Result<()> {
+fn append_change_lines(output: &mut Vec<u8>, commit: CommittedBranch, has_records: bool) -> io::Result<()> {
     let CommittedBranch { position, xid, changes, .. } = commit;
     let xid = xid.unwrap_or_default().to_string();
     changes.iter().try_for_each(|change| {
@@ -76,6 +97,15 @@ fn append_change_lines(output: &mut Vec<u8>, commit: CommittedBranch) -> io::Res
             None => ("delete", None),
         };
         write!(output, "{position}\t{xid}\t{kind}")?;
+        if has_records {
+            let value_text = value.map(|value| format!("\t{}", records::format_value(&change.key, value)));
+            return writeln!(
+                output,
+                "\t{}{}",
+                records::format_key(&change.key),
+                value_text.unwrap_or_default()
+            );
+        }
         for bytes in [&change.key].into_iter().chain(value) {
             output.push(b'\t');
             append_escaped_bytes(output, bytes);
@@ -84,13 +114,17 @@ fn append_change_lines(output: &mut Vec<u8>, commit: CommittedBranch) -> io::Res
     })
 }
 
-fn format_commits(commits: Vec<CommittedBranch>, is_json: bool) -> anyhow::Result<Vec<u8>> {
+fn format_commits(
+    commits: Vec<CommittedBranch>,
+    is_json: bool,
+    has_records: bool,
+) -> anyhow::Result<Vec<u8>> {
     let mut output = Vec::new();
     for commit in commits {
         if is_json {
-            append_json_commit(&mut output, commit)?
+            append_json_commit(&mut output, commit, has_records)?
         } else {
-            append_change_lines(&mut output, commit)?
+            append_change_lines(&mut output, commit, has_records)?
         }
     }
     Ok(output)
@@ -103,8 +137,11 @@ fn format_position(position: &str) -> anyhow::Result<Vec<u8>> {
     Ok(output)
 }
 
-pub async fn run(Arguments { from, prefix, limit, json, connection }: Arguments) -> anyhow::Result<()> {
-    let (options, prefix) = (connection.build_client_options()?, prefix.unwrap_or_default().into_vec());
+pub async fn run(
+    Arguments { from, prefix, records, limit, json, connection }: Arguments,
+) -> anyhow::Result<()> {
+    let (options, prefix) = (connection.build_client_options()?, prefix.unwrap_or_default());
+    let prefix = if records { records::parse_key(&prefix)? } else { prefix.into_vec() };
     // The position of a quiet prefix's last commit expires, however current its consumer is.
     let prints_positions = json && !prefix.is_empty() && limit.is_none();
     let feed = ChangeFeed::subscribe(&connection.endpoint, options, from.as_deref(), prefix).await?;
@@ -136,7 +173,7 @@ pub async fn run(Arguments { from, prefix, limit, json, connection }: Arguments)
         });
         spawn_blocking(move || match page? {
             (_, Some(position)) => format_position(&position),
-            (commits, None) => format_commits(commits, json),
+            (commits, None) => format_commits(commits, json, records),
         })
     });
     let mut outputs = pin!(outputs.buffered(FORMATTED_PAGE_COUNT));

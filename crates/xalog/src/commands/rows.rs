@@ -30,6 +30,7 @@ use crate::{
     arguments::{ConnectionArguments, parse_duration},
     exit_status::ExitStatus,
     output::{escape_bytes, insert_json_bytes, print_line},
+    records,
 };
 
 /// "xcli" in ASCII: the format ID of the one-phase commits of `put`, `increment`, `update` and `delete`.
@@ -43,6 +44,9 @@ struct RowArguments {
     /// Keys and values are hexadecimal, in arguments and in output
     #[arg(long)]
     hex: bool,
+    /// Only the commands that read offer `--records`.
+    #[arg(skip)]
+    records: bool,
     /// Longest wait for a lock that another branch holds
     #[arg(long, env = "XALOG_LOCK_TIMEOUT", value_name = "DURATION", default_value = "1s")]
     #[arg(value_parser = parse_duration)]
@@ -53,6 +57,9 @@ struct RowArguments {
 
 impl RowArguments {
     fn parse_bytes(&self, argument: &OsString) -> anyhow::Result<Vec<u8>> {
+        if self.records {
+            return records::parse_key(argument);
+        }
         if !self.hex {
             return Ok(argument.as_bytes().to_vec());
         }
@@ -65,8 +72,13 @@ impl RowArguments {
         if self.hex { hex::encode(bytes) } else { escape_bytes(bytes) }
     }
 
-    fn format_value(&self, value: RowValue) -> String {
+    fn format_key(&self, key: &[u8]) -> String {
+        if self.records { records::format_key(key) } else { self.format_bytes(key) }
+    }
+
+    fn format_value(&self, key: &[u8], value: RowValue) -> String {
         match value {
+            RowValue::Bytes(bytes) if self.records => records::format_value(key, bytes),
             RowValue::Bytes(bytes) => self.format_bytes(bytes),
             RowValue::Counter(number) => number.to_string(),
         }
@@ -79,6 +91,11 @@ impl RowArguments {
         has_undecided_write: bool,
     ) -> serde_json::Value {
         let mut row = if has_undecided_write { json!({ "has_undecided_write": true }) } else { json!({}) };
+        if self.records {
+            let bytes = if let Some(RowValue::Bytes(bytes)) = value { Some(bytes) } else { None };
+            records::insert_json_row(&mut row, key, bytes);
+            return row;
+        }
         let mut insert_bytes = |name: &str, bytes: &[u8]| {
             if self.hex {
                 row[format!("{name}_hex")] = hex::encode(bytes).into();
@@ -163,6 +180,9 @@ pub struct GetArguments {
     /// Print the value, an 8-byte counter, as a decimal number
     #[arg(long, conflicts_with = "raw")]
     counter: bool,
+    /// Keys and rows are those of typed records, such as sailing/(7), in arguments and in output
+    #[arg(long, conflicts_with_all = ["hex", "counter", "ranges"])]
+    records: bool,
     /// Wait only for the key's current writers, and delay no later one
     #[arg(long)]
     read_committed: bool,
@@ -187,7 +207,9 @@ fn parse_range(text: &str) -> Result<ByteRange, String> {
 }
 
 pub async fn run_get(arguments: GetArguments) -> anyhow::Result<()> {
-    let GetArguments { key, ranges, raw, counter, read_committed, last_committed, json, row } = arguments;
+    let GetArguments { key, ranges, raw, counter, records, read_committed, last_committed, json, row } =
+        arguments;
+    let row = RowArguments { records, ..row };
     let key = row.parse_bytes(&key)?;
     let range_length: u64 = ranges.iter().map(|range| u64::from(range.length)).sum();
     if counter && !ranges.is_empty() && range_length != 8 {
@@ -201,7 +223,7 @@ pub async fn run_get(arguments: GetArguments) -> anyhow::Result<()> {
         eprintln!("{UNDECIDED_WRITE_WARNING}");
     }
     let Some(value) = result.value else {
-        return Err(ExitStatus::NotFound.with_message(format!("key {} is absent", row.format_bytes(&key))));
+        return Err(ExitStatus::NotFound.with_message(format!("key {} is absent", row.format_key(&key))));
     };
     if raw {
         io::stdout().write_all(&value)?;
@@ -211,7 +233,7 @@ pub async fn run_get(arguments: GetArguments) -> anyhow::Result<()> {
     Ok(print_line(if json {
         row.format_json_row(&key, Some(value), result.has_undecided_write).to_string()
     } else {
-        row.format_value(value)
+        row.format_value(&key, value)
     })?)
 }
 
@@ -360,6 +382,9 @@ pub struct ScanArguments {
     /// Print the values, which must all be 8-byte counters, as decimal numbers
     #[arg(long)]
     counter: bool,
+    /// Keys and rows are those of typed records, such as sailing/(7), in arguments and in output
+    #[arg(long, conflicts_with_all = ["hex", "counter"])]
+    records: bool,
     /// Print only the keys, and read no value
     #[arg(long, conflicts_with = "counter")]
     keys_only: bool,
@@ -403,6 +428,7 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
         prefix,
         limit,
         counter,
+        records,
         keys_only,
         reverse,
         read_committed,
@@ -410,6 +436,7 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
         json,
         row,
     } = arguments;
+    let row = RowArguments { records, ..row };
     let has_prefix = prefix.is_some();
     let start_key = row.parse_bytes(&prefix.or(start_key).unwrap_or_default())?;
     let end_key = if has_prefix {
@@ -438,9 +465,9 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
             if json {
                 writeln!(output, "{}", row.format_json_row(&entry.key, value, page.has_undecided_write))?;
             } else if let Some(value) = value {
-                writeln!(output, "{}\t{}", row.format_bytes(&entry.key), row.format_value(value))?;
+                writeln!(output, "{}\t{}", row.format_key(&entry.key), row.format_value(&entry.key, value))?;
             } else {
-                writeln!(output, "{}", row.format_bytes(&entry.key))?;
+                writeln!(output, "{}", row.format_key(&entry.key))?;
             }
         }
         remaining_count = remaining_count.saturating_sub(page.rows.len() as u64);

@@ -40,6 +40,9 @@ pub struct Arguments {
     /// Time between two reports
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_interval)]
     interval: Duration,
+    /// Print the keys of typed records as their tuples, such as sailing/(7)
+    #[arg(long)]
+    records: bool,
     /// Print each report as one line of JSON
     #[arg(long)]
     json: bool,
@@ -111,7 +114,9 @@ impl<'a> StorePoller<'a> {
     }
 }
 
-pub async fn run(Arguments { limit, count, interval: period, json, fleet }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { limit, count, interval: period, records, json, fleet }: Arguments,
+) -> Result<()> {
     let pollers =
         fleet.list_stores()?.into_iter().map(|(endpoint, options)| StorePoller::new(endpoint, options));
     let mut pollers = pollers.collect::<Result<Vec<_>, _>>()?;
@@ -124,7 +129,7 @@ pub async fn run(Arguments { limit, count, interval: period, json, fleet }: Argu
         let polls =
             pollers.iter_mut().map(async |poller| (poller.endpoint, poller.poll_store(request).await));
         let results = FleetResults(join_all(polls).await);
-        let report = Report::new(&results, limit as usize);
+        let report = Report::new(&results, limit as usize, records);
         if json { report.print_json() } else { report.print_tables(is_live) }?;
         report_count += 1;
         if !is_live && report_count == count.unwrap_or(1) {

@@ -15,6 +15,7 @@ mod offline;
 mod operations;
 mod path_arguments;
 mod range_deletes;
+mod records;
 mod salvage;
 mod serve;
 mod store_identity;

@@ -9,6 +9,7 @@ use xalog_replication::control::MemberPhase;
 use crate::{
     fleet::FleetResults,
     output::{escape_bytes, insert_json_bytes, print_line, print_table},
+    records,
 };
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -120,11 +121,24 @@ impl Row<'_, ContendedKey> {
         )
     }
 
-    fn format_cells(&self) -> [String; 8] {
+    fn format_key(&self, has_records: bool) -> String {
+        let key = &self.item.key;
+        let (text, is_truncated) = if has_records {
+            let text = records::format_key(key);
+            (
+                text.chars().take(MAX_PRINTED_KEY_LENGTH).collect(),
+                text.chars().count() > MAX_PRINTED_KEY_LENGTH,
+            )
+        } else {
+            (escape_bytes(&key[..key.len().min(MAX_PRINTED_KEY_LENGTH)]), key.len() > MAX_PRINTED_KEY_LENGTH)
+        };
+        text + if is_truncated { "..." } else { "" }
+    }
+
+    fn format_cells(&self, has_records: bool) -> [String; 8] {
         let key = self.item;
-        let suffix = if key.key.len() > MAX_PRINTED_KEY_LENGTH { "..." } else { "" };
         [
-            escape_bytes(&key.key[..key.key.len().min(MAX_PRINTED_KEY_LENGTH)]) + suffix,
+            self.format_key(has_records),
             // One address is enough for any command, and a whole group's would fill the line.
             escape_text(xalog_client::split_endpoint(self.endpoint).next().unwrap_or_default()),
             format!("{:.1}", self.compute_rate(key.wait_count)),
@@ -136,7 +150,7 @@ impl Row<'_, ContendedKey> {
         ]
     }
 
-    fn format_json(&self) -> Value {
+    fn format_json(&self, has_records: bool) -> Value {
         let key = self.item;
         let mut object = json!({
             "endpoint": self.endpoint,
@@ -147,7 +161,11 @@ impl Row<'_, ContendedKey> {
             "blocking_client": Some(&key.blocking_client).filter(|name| !name.is_empty()),
             "blocking_xid": key.blocking_xid.as_ref().map(ToString::to_string),
         });
-        insert_json_bytes(&mut object, "key", &key.key);
+        if has_records {
+            records::insert_json_row(&mut object, &key.key, None);
+        } else {
+            insert_json_bytes(&mut object, "key", &key.key);
+        }
         object
     }
 }
@@ -168,6 +186,7 @@ pub struct Report<'a> {
     results: &'a FleetResults<'a, Diagnostics>,
     members: Vec<Row<'a, MemberDiagnostics>>,
     keys: Vec<Row<'a, ContendedKey>>,
+    has_records: bool,
 }
 
 fn list_rows<'a, T, Rank: Ord>(
@@ -185,8 +204,9 @@ fn list_rows<'a, T, Rank: Ord>(
 }
 
 impl<'a> Report<'a> {
-    pub fn new(results: &'a FleetResults<'a, Diagnostics>, row_limit: usize) -> Self {
+    pub fn new(results: &'a FleetResults<'a, Diagnostics>, row_limit: usize, has_records: bool) -> Self {
         Self {
+            has_records,
             results,
             members: list_rows(results, |store| &store.members, |row| row.compute_rank(), row_limit),
             keys: list_rows(results, |store| &store.keys, |row| row.compute_rank(), row_limit),
@@ -198,7 +218,7 @@ impl<'a> Report<'a> {
             "time": humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
             "stores": Value::from_iter(self.results.list_responses().map(format_store_json)),
             "members": Value::from_iter(self.members.iter().map(|row| row.format_json())),
-            "keys": Value::from_iter(self.keys.iter().map(|row| row.format_json())),
+            "keys": Value::from_iter(self.keys.iter().map(|row| row.format_json(self.has_records))),
             "unreachable": self.results.format_errors_json(),
         }))
     }
@@ -226,7 +246,10 @@ impl<'a> Report<'a> {
         }
         if !self.keys.is_empty() {
             print_line("")?;
-            print_table(KEY_HEADER, &Vec::from_iter(self.keys.iter().map(|row| row.format_cells())))?;
+            print_table(
+                KEY_HEADER,
+                &Vec::from_iter(self.keys.iter().map(|row| row.format_cells(self.has_records))),
+            )?;
         }
         Ok(())
     }

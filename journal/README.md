@@ -47,6 +47,7 @@ An option marked † was rejected by argument, and not built.
 | [A branch's cost in a group](group-costs.md) | One sync on followers, commits that share a sync, and no padding on the wire | A second sync for the extent of a follower's write |
 | [A leader's commit path](commit-path.md) | Commit on any write quorum, and send batches ahead of the leader's sync | Waiting for that sync |
 | [The reply queue](reply-queue.md) | One queue without I/O requests every reply's sync; the writer has explicit stages | One task that starts all batches† |
+| [Follower confirmation](follower-confirmation.md) | The follower in the client's zone confirms the leader's provisional response | Unconfirmed reads†, follower reads†, leases† |
 | [CPU time at a fleet's fan-in](request-path.md) | Deferred responses, a slower standby and sleeping monitors; the goal stays missed | Asynchronous direct writes, which only move CPU time to the kernel |
 | [What bounds a group](group-limits.md) | A query of only a file's length keeps its inode clean; the targets stay missed | Late members; lockstep; an inline sync; LZ4 |
 | [Segment ends](segment-ends.md) | An unreplicated log ends a segment while its copies have room | Dropping the periodic manifest write |

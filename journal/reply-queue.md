@@ -31,8 +31,7 @@ connections, show none. The new build also has the rest of this entry, and the s
 | A group | 94.5, 97.4, 99.2 | 96.9, 97.7, 101.4 |
 | One node | 113.3, 124.2, 104.9 | 109.2, 117.5, 110.6 |
 
-A reply that a follower confirms to the client would need the leader's synced sequence in `LogProgress`, and a cursor in the queue's ordered list. A provisional
-reply is then a copy of each one that the cursor passes, and the ordinary one leaves as now. Those that wait for an epoch round need a second cursor.
+[Provisional replies](follower-confirmation.md) are copies in a queue of their own.
 
 ## The writer
 

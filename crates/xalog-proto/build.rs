@@ -24,6 +24,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .boxed(".xalog.v1.Error.failed_condition")
         .boxed(".xalog.v1.Error.holder")
         .boxed(".xalog.v1.Error.members")
+        .boxed(".xalog.v1.MultiplexResponse.token")
         .boxed(".xalog.v1.Scan.log_order")
         .boxed(".xalog.v1.OperationResult.log_order")
         .boxed(".xalog.v1.Operation.kind.delete_range")

@@ -15,17 +15,17 @@ use futures::{
 };
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use prost::bytes::Bytes;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, mpsc},
     time::{Instant, Sleep, sleep, timeout, timeout_at},
 };
 use tonic::{Code, Status, Streaming, body::Body, client::Grpc, codegen::http};
 use tower::ServiceExt;
 use xalog_proto::{
-    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MIN_PROTOCOL_VERSION, Request,
-    Response,
+    ConfirmationToken, ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
+    MIN_PROTOCOL_VERSION, Request, Response,
 };
 
 use crate::{
@@ -38,7 +38,10 @@ use crate::{
     response_codec::{ReceivedMessage, ResponseCodec},
     send_pacer::SendPacer,
     send_queue::encode_message,
-    tuning::{DEADLINE_RESOLUTION, HANDSHAKE_TIMEOUT, MAX_RESPONSE_GROUP_SIZE, MIN_RECONNECT_BACKOFF},
+    tuning::{
+        DEADLINE_RESOLUTION, HANDSHAKE_TIMEOUT, MAX_PENDING_TOKEN_COUNT, MAX_RESPONSE_GROUP_SIZE,
+        MIN_RECONNECT_BACKOFF,
+    },
 };
 
 const HANDSHAKE_FAILURE: &str = "the handshake failed";
@@ -61,7 +64,7 @@ pub(crate) struct State {
     pub phase: Phase,
     pub history_point: Option<HistoryPoint>,
     /// That of the latest handshake. The members of a group may differ.
-    protocol_version: u32,
+    pub protocol_version: u32,
     pub response_count: u64,
     /// Every `Client` handle has been dropped.
     pub is_closed: bool,
@@ -258,7 +261,14 @@ impl Connection {
             if let Some(hook) = &self.options.handshake_hook {
                 hook.report_connection();
             }
-            Ok((self.read_responses(responses).await, None))
+            let (provisional_sender, provisional_messages) = mpsc::channel(MAX_PENDING_TOKEN_COUNT);
+            let mut confirmation =
+                FuturesUnordered::from_iter([self.confirm_responses(provisional_messages)]);
+            tokio::select! {
+                biased;
+                reason = self.read_responses(responses, provisional_sender) => Ok((reason, None)),
+                Some(never) = confirmation.next() => match never {},
+            }
         };
         // The set polls the search only when that wakes it, and not for every response.
         let mut search = FuturesUnordered::from_iter([self.wait_for_successor()]);
@@ -308,6 +318,7 @@ impl Connection {
             session: None,
             skip_stale_mark: self.options.skip_stale_mark,
             watch_members: true,
+            sends_provisional_responses: None,
         };
         if let Some(hook) = &self.options.handshake_hook {
             hook.adjust_request(&mut request);
@@ -386,13 +397,21 @@ impl Connection {
     }
 
     /// Returns the reason why the stream ended.
-    async fn read_responses(&self, mut responses: Streaming<ReceivedMessage>) -> String {
-        let (mut messages, mut completed_inboxes) = (Vec::new(), Vec::new());
+    async fn read_responses(
+        &self,
+        mut responses: Streaming<ReceivedMessage>,
+        provisional_sender: mpsc::Sender<(ConfirmationToken, ReceivedMessage)>,
+    ) -> String {
+        let mut messages = Vec::new();
         loop {
             let end_reason = poll_fn(|context| {
                 while messages.len() < MAX_RESPONSE_GROUP_SIZE {
                     match responses.poll_next_unpin(context) {
-                        Poll::Ready(Some(Ok(message))) => messages.push(message),
+                        Poll::Ready(Some(Ok(mut message))) => match message.token.take() {
+                            // A partitioned leader also sends these, so they show neither progress nor a position.
+                            Some(token) => drop(provisional_sender.try_send((*token, message))),
+                            None => messages.push(message),
+                        },
                         Poll::Ready(Some(Err(status))) => return Poll::Ready(Some(describe_status(&status))),
                         Poll::Ready(None) => return Poll::Ready(Some("the node closed the stream".into())),
                         Poll::Pending if messages.is_empty() => return Poll::Pending,
@@ -421,16 +440,22 @@ impl Connection {
             }
             self.failure_detector.set_unresponsive(state.leader.is_none());
             state.response_count += messages.len() as u64;
-            state.requests.finish_requests(&mut messages, &mut completed_inboxes);
-            let has_progress_waiter = std::mem::take(&mut state.has_progress_waiter);
-            drop(state);
-            completed_inboxes.drain(..).for_each(|inbox| inbox.wake_owner());
-            if has_progress_waiter {
-                self.progress_signal.notify_waiters();
-            }
+            self.finish_requests(state, &mut messages);
             if let Some(reason) = end_reason {
                 return reason;
             }
+        }
+    }
+
+    /// Empties `messages`. The first answer to a request counts.
+    pub fn finish_requests(&self, mut state: MutexGuard<'_, State>, messages: &mut Vec<ReceivedMessage>) {
+        let mut completed_inboxes = Vec::with_capacity(messages.len());
+        state.requests.finish_requests(messages, &mut completed_inboxes);
+        let has_progress_waiter = std::mem::take(&mut state.has_progress_waiter);
+        drop(state);
+        completed_inboxes.iter().for_each(|inbox| inbox.wake_owner());
+        if has_progress_waiter {
+            self.progress_signal.notify_waiters();
         }
     }
 

@@ -64,12 +64,19 @@ impl FailureDetector {
 impl Connection {
     /// A request that a node answers without waiting for a lock or a sync.
     fn send_probe(self: &Arc<Self>) -> ResponseSet {
-        let (request, mut responses) =
-            (Request::GetStoreInfo(GetStoreInfoRequest::default()), ResponseSet::default());
+        self.request_store_info(GetStoreInfoRequest::default(), None)
+    }
+
+    pub(crate) fn request_store_info(
+        self: &Arc<Self>,
+        request: GetStoreInfoRequest,
+        stream_number: Option<u64>,
+    ) -> ResponseSet {
+        let (request, mut responses) = (Request::GetStoreInfo(request), ResponseSet::default());
         let deadline = Instant::now() + STREAM_PROBE_TIMEOUT;
         let pending =
             PendingRequest { inbox: responses.add_request(), tag: 0, deadline, requires_version_2: false };
-        self.enqueue_request(&request, request.encoded_len(), pending, false, None);
+        self.enqueue_request(&request, request.encoded_len(), pending, false, stream_number);
         responses
     }
 

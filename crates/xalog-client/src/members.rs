@@ -155,7 +155,7 @@ impl MemberSet {
         true
     }
 
-    fn list_addresses(&self, store_id: Option<&[u8]>) -> BTreeSet<String> {
+    pub fn list_addresses(&self, store_id: Option<&[u8]>) -> BTreeSet<String> {
         let addresses = self.addresses.borrow();
         let learned = addresses.reported.iter().chain(addresses.list_hinted_addresses(store_id));
         addresses.configured.iter().chain(learned).cloned().collect()

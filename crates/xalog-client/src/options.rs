@@ -4,6 +4,8 @@ use xalog_fleet::FleetEndpoint;
 use xalog_proto::{GetStoreInfoRequest, HistoryPoint};
 use xalog_tls::{TlsContext, TlsOptions};
 
+use crate::ConfirmationMode;
+
 /// Takes part in the handshake of every stream, the first and each reconnection.
 pub trait HandshakeHook: fmt::Debug + Send + Sync {
     /// Called before the request is sent, for example to present a point that another client saw.
@@ -39,6 +41,7 @@ pub struct ClientOptions {
     /// costs a timer and probes. Turn it on where waiting for one node holds locks on others, which cut a
     /// coordinator's rate to a thirtieth; see `journal/storm.md`.
     pub detects_failures: bool,
+    pub follower_confirmation: ConfirmationMode,
     pub tls: Option<TlsOptions>,
     /// Replaces `tls` with credentials that can change, from [`xalog_tls::TlsFiles::start_reloading`].
     pub tls_context: Option<TlsContext>,
@@ -61,6 +64,7 @@ impl Default for ClientOptions {
             max_reconnect_backoff: Duration::from_millis(100),
             wait_for_ready: false,
             detects_failures: false,
+            follower_confirmation: ConfirmationMode::default(),
             tls: None,
             tls_context: None,
             handshake_hook: None,

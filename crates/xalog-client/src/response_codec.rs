@@ -11,7 +11,7 @@ use tonic::{
     Status,
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
-use xalog_proto::{MultiplexResponse, Response};
+use xalog_proto::{ConfirmationToken, MultiplexResponse, Response};
 
 use crate::{ClientError, tuning::MAX_ENCODED_RESPONSE_LENGTH};
 
@@ -69,11 +69,15 @@ struct ResponseHeader {
     synced_position: u64,
     #[prost(message, optional, tag = "15")]
     error: Option<()>,
+    #[prost(message, optional, boxed, tag = "16")]
+    token: Option<Box<ConfirmationToken>>,
 }
 
 pub(crate) struct ReceivedMessage {
     pub request_id: u64,
     pub synced_position: u64,
+    /// Set if the response is provisional.
+    pub token: Option<Box<ConfirmationToken>>,
     pub reply: Reply,
 }
 
@@ -116,13 +120,14 @@ impl Decoder for ResponseCodec {
 
 impl ReceivedMessage {
     fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
-        let ResponseHeader { request_id, synced_position, error } = ResponseHeader::decode(&bytes[..])?;
+        let ResponseHeader { request_id, synced_position, error, token } =
+            ResponseHeader::decode(&bytes[..])?;
         let reply = if error.is_some() || bytes.len() > MAX_ENCODED_RESPONSE_LENGTH {
             Reply::Decoded(Box::new(decode_response(bytes)))
         } else {
             Reply::Encoded(bytes)
         };
-        Ok(Self { request_id, synced_position, reply })
+        Ok(Self { request_id, synced_position, token, reply })
     }
 }
 
@@ -133,7 +138,8 @@ mod tests {
     use super::*;
 
     fn receive_response(response: Response) -> Reply {
-        let message = MultiplexResponse { request_id: 7, response: Some(response), synced_position: 9 };
+        let message =
+            MultiplexResponse { request_id: 7, response: Some(response), synced_position: 9, token: None };
         let received = ReceivedMessage::from_bytes(message.encode_to_vec().into()).unwrap();
         assert_eq!((received.request_id, received.synced_position), (7, 9));
         received.reply

@@ -92,3 +92,17 @@ pub const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(100);
 /// A retry queues as if its work had begun this much later. Most retries have a contended key, so the work that has
 /// none passes them. Without a bound, a lasting backlog of first attempts would make every retry time out.
 pub const RETRY_QUEUE_PENALTY: Duration = Duration::from_secs(1);
+
+/// A follower confirms responses only if its round trip is this much shorter than the leader's.
+pub const MIN_CONFIRMATION_GAIN: Duration = Duration::from_micros(500);
+/// Further provisional responses are dropped, and their requests get the ordinary one.
+pub const MAX_PENDING_TOKEN_COUNT: usize = 4096;
+/// The interval between two selections of a follower doubles within these bounds.
+pub const MIN_SELECTION_INTERVAL: Duration = Duration::from_secs(1);
+pub const MAX_SELECTION_INTERVAL: Duration = Duration::from_secs(32);
+/// A stream with fewer responses since the last selection is not worth another.
+pub const MIN_SELECTION_RESPONSE_COUNT: u64 = 100;
+/// A round trip is the shortest of this many.
+pub const SELECTION_SAMPLE_COUNT: usize = 8;
+/// For the connection to one member and its samples.
+pub const SELECTION_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,6 +1,6 @@
 use std::{sync::Arc, time::Duration};
 
-use xalog_client::{TlsContext, TlsOptions};
+use xalog_client::{ConfirmationMode, TlsContext, TlsOptions};
 
 use crate::{CoordinatorId, KeyQueues, OpenError, StoreKey};
 
@@ -55,6 +55,7 @@ pub struct CoordinatorOptions {
     /// Accepts an endpoint that serves another store than the one logged for it. Off by default,
     /// because that is also what a wrong or reinitialized disk looks like.
     pub repin_endpoints: bool,
+    pub follower_confirmation: ConfirmationMode,
     /// As in [`xalog_client::ClientOptions`].
     pub application_name: Option<String>,
 }
@@ -63,6 +64,7 @@ impl Default for CoordinatorOptions {
     fn default() -> Self {
         Self {
             streams_per_node: 1,
+            follower_confirmation: ConfirmationMode::default(),
             request_timeout: Duration::from_secs(10),
             delivery_timeout: Duration::from_secs(2),
             recovery_interval: Duration::from_secs(5),

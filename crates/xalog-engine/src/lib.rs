@@ -49,7 +49,7 @@ pub use recovery::{
     RecoveryProgress, create_store, ownership,
     standby::{Promotion, Standby},
 };
-pub use reply::{HeldReplies, Reply};
+pub use reply::{HeldReplies, ProvisionalReplies, ProvisionalReply, Reply};
 pub use request_origin::RequestOrigin;
 pub use snapshots::{
     creation::MAX_STORE_COUNT,

@@ -281,3 +281,6 @@ pub const THROTTLED_DELETE_BATCH_KEY_COUNT: usize = 64;
 pub const MAX_DELETE_BATCH_BYTES: usize = 256 << 10;
 /// The most keys with a writer that one `DeleteRange` lists.
 pub const MAX_DELETE_BATCH_WRITER_COUNT: usize = 256;
+
+/// A larger response gets no provisional copy, because it would cross the network twice.
+pub const MAX_PROVISIONAL_REPLY_SIZE: usize = 4 << 10;

@@ -65,6 +65,8 @@ pub(crate) struct LogState {
     /// Padded, so that an append does not evict the fields that every request reads.
     pub state: CachePadded<Mutex<WriterState>>,
     pub durable: CachePadded<SequenceWaiter>,
+    /// That of [`WriterState::synced_tip`].
+    pub synced: CachePadded<SequenceWaiter>,
     pub pending_bytes: CachePadded<AtomicU64>,
     pub replication: OnceLock<Replication>,
     pub epoch_rounds: Arc<EpochRounds>,
@@ -106,6 +108,7 @@ impl LogState {
     /// Fails every pending and later wait with the first `error`, and stops the threads.
     pub fn fail_with(&self, error: LogError) {
         self.durable.fail_with(error.clone());
+        self.synced.fail_with(error.clone());
         self.epoch_rounds.confirmed.fail_with(error);
         self.begin_closing();
     }
@@ -159,6 +162,7 @@ impl Log {
             incarnation,
             state: Mutex::new(WriterState::new(queue, tip, end.next_batch)).into(),
             durable: SequenceWaiter::new(end.position.sequence).into(),
+            synced: SequenceWaiter::new(end.position.sequence).into(),
             pending_bytes: CachePadded::default(),
             replication: OnceLock::new(),
             epoch_rounds: Arc::default(),
@@ -227,9 +231,19 @@ impl Log {
     }
 
     /// The last record that a write quorum has synced, including this directory. Clients may know of every record up
-    /// to it.
+    /// to it, and through a follower's confirmation of those up to [`Self::get_synced_sequence`].
     pub fn get_durable_sequence(&self) -> u64 {
         self.0.durable.get_sequence()
+    }
+
+    /// The last record that is synced in this directory. Unlike [`Self::get_tip`], it takes no lock.
+    pub fn get_synced_sequence(&self) -> u64 {
+        self.0.synced.get_sequence()
+    }
+
+    /// Waits for [`Self::get_synced_sequence`], and starts no sync.
+    pub async fn watch_synced_sequence(&self, sequence: u64) -> Result<(), LogError> {
+        self.0.synced.wait_for(sequence).await
     }
 
     /// Fails if the log closes or a write or sync fails first. A failure is final.

@@ -11,7 +11,8 @@
 //! | Durable | [`LogState::durable`] | A sequence number | |
 //!
 //! Followers sync a batch while this member does, so its confirmation may come first. Whoever completes the later of the
-//! two advances `durable`, which wakes the tasks that hold replies.
+//! two advances `durable`, which wakes the tasks that hold replies. The local sync alone advances [`LogState::synced`], for
+//! provisional replies.
 //!
 //! A queued batch is *due* once it is closed, or something waits for one of its records. Three kinds of thread take one:
 //!

@@ -260,6 +260,7 @@ async fn write_sent_batches(shared: &LogState, head: &mut HeadFile, is_inline: b
         }
         state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
     }
+    shared.synced.advance_to(last_sequence);
     if let Some(sequence) = durable_sequence {
         shared.durable.advance_to(sequence);
     }

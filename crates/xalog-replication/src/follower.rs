@@ -106,18 +106,30 @@ impl Follower {
         if has_state_files {
             state.repair_files(&self.replica.files.environment, &self.replica.files.data_directory)?;
         }
-        *self.promise.write() = Promise::new(&state.stored);
+        self.set_promise(&mut self.promise.write(), Promise::new(&state.stored));
         Ok(())
+    }
+
+    fn set_promise(&self, promise: &mut Promise, new_promise: Promise) {
+        self.set_confirmable_epoch(new_promise.epoch);
+        *promise = new_promise;
+    }
+
+    fn set_confirmable_epoch(&self, epoch: u64) {
+        self.replica.confirmable_log.modify(|log| log.promised_epoch = epoch);
     }
 
     /// Returns the log as it is after the promise. Blocks.
     pub fn store_state(&self, stored: StoredState) -> Result<LogReport> {
         let (mut promise, files) = (self.promise.write(), &self.replica.files);
         self.check_failure()?;
+        if stored.promised_epoch != promise.epoch {
+            self.set_confirmable_epoch(0);
+        }
         let state = ReplicaState { role: Role::Member, stored };
         let result = state.write(&files.environment, &files.data_directory);
         result.map_err(ReplicationError::from).inspect_err(|error| self.record_failure(error))?;
-        *promise = Promise::new(&state.stored);
+        self.set_promise(&mut promise, Promise::new(&state.stored));
         // Any adoption has ended.
         self.replica.staging.is_adopting.store(false, Ordering::Relaxed);
         Ok(self.describe_log())
@@ -149,7 +161,7 @@ impl Follower {
 
     /// Unlocks the directory for the engine, also if it fails. Blocks.
     pub fn close_for_leadership(&self) -> Result<Option<Promotion>> {
-        *self.promise.write() = Promise::default();
+        self.set_promise(&mut self.promise.write(), Promise::default());
         // Damage since the vote must not pass for a torn tail.
         let result = self
             .replica
@@ -226,6 +238,7 @@ impl Follower {
             && !matches!(action, IoAction::Open | IoAction::Read)
             && !(matches!(action, IoAction::List) && cause.is_resource_exhausted())
         {
+            self.set_confirmable_epoch(0);
             let _ = self.failure.set(error.clone());
         }
     }

@@ -10,13 +10,14 @@ mod lifecycle;
 mod outdated_archivers;
 mod startup;
 mod tail_repair;
+mod tokens;
 mod vm_generation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::IpAddr,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -69,6 +70,8 @@ pub struct GroupMember {
     pub(crate) transport: Arc<dyn Transport>,
     /// Of the latest file transfer that this member has started.
     pub progress: TransferProgress,
+    /// The clients' tokens that this process has confirmed.
+    pub confirmed_token_count: AtomicU64,
     options: MemberOptions,
     process_id: u64,
     machine: Watched<Machine>,
@@ -115,6 +118,7 @@ impl GroupMember {
             environment,
             transport,
             progress: TransferProgress::default(),
+            confirmed_token_count: AtomicU64::new(0),
             options,
             process_id: config.process_id,
             machine: Watched::new(Machine::new(config)),

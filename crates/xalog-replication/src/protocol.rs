@@ -319,7 +319,7 @@ impl Link {
         expect_response!(reply, Response::Control(ControlResponse::Heartbeat(heartbeat)) => *heartbeat)
     }
 
-    pub(crate) async fn wait_for_confirmation(&self, sequence: u64) -> Result<RecordId> {
+    pub async fn wait_for_confirmation(&self, sequence: u64) -> Result<RecordId> {
         let reply = self.send(Request::Control(ControlRequest::WaitForConfirmation(sequence)), Bytes::new());
         expect_response!(reply, Response::Control(ControlResponse::ConfirmedRecord(record)) => record)
     }

@@ -30,6 +30,8 @@ use self::{
     space::{DiscardOffer, FileSetFiles},
 };
 use crate::{
+    condition::Watched,
+    control::RecordId,
     error::{Result, fail},
     exhaustion::block_while_exhausted,
     file_set::{FileEntry, FileSet, MAX_CHUNK_SIZE, SegmentEntry, StoreFiles, catch_file_damage},
@@ -43,13 +45,31 @@ enum Content {
     Intact(FollowerLog),
 }
 
-/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer` or `repair_requests`.
+/// What a follower may confirm to a client.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ConfirmableLog {
+    /// 0 while the follower stores another promise, and once it has failed or closed.
+    pub promised_epoch: u64,
+    /// That of the latest append, unless the copy has been discarded since. After damage it is like an
+    /// acknowledgement that is still on its way to the leader.
+    synced_tip: Option<LogTip>,
+}
+
+impl ConfirmableLog {
+    /// `CHECK_TIP_EPOCH`, `CHECK_SEQUENCE`: a log that ends in another epoch may have another record with that number.
+    pub fn has_record(&self, record: RecordId) -> bool {
+        self.synced_tip.is_some_and(|tip| tip.incarnation == record.epoch && tip.sequence >= record.sequence)
+    }
+}
+
+/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer`, `repair_requests` or `confirmable_log`.
 pub struct Replica {
     pub files: Arc<StoreFiles>,
     pub staging: Staging,
     /// Segments and tables that a file set must replace, although their versions match.
     pub damaged_names: Mutex<BTreeSet<String>>,
     pub(crate) repair_requests: Mutex<RepairRequests>,
+    pub(crate) confirmable_log: Watched<ConfirmableLog>,
     content: Mutex<Content>,
     /// Serializes installations. The open log may still recycle the files of these segments.
     removed_segments: Mutex<BTreeSet<SegmentId>>,
@@ -103,6 +123,7 @@ impl Replica {
             files,
             damaged_names: Mutex::default(),
             repair_requests: Mutex::default(),
+            confirmable_log: Watched::new(ConfirmableLog::default()),
             content: Mutex::new(Content::Empty),
             removed_segments: Mutex::default(),
             discard_offer: Mutex::default(),
@@ -166,6 +187,11 @@ impl Replica {
 
     pub fn get_tip(&self) -> Option<LogTip> {
         self.get_log()?.1
+    }
+
+    /// The caller holds `content`.
+    fn set_confirmable_tip(&self, tip: Option<LogTip>) {
+        self.confirmable_log.modify(|log| log.synced_tip = tip);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -247,13 +273,15 @@ impl Replica {
                 let tip = match &mut *self.content.lock() {
                     Content::Intact(log) if log.get_tip() == Some(previous) => {
                         self.discard_offer.lock().take();
-                        if data.is_empty() {
+                        let tip = if data.is_empty() {
                             Some(previous)
                         } else {
                             let tip = log.append_batches(&data, segment_size)?;
                             self.standby.get().inspect(|standby| standby.report_append(log));
                             tip
-                        }
+                        };
+                        self.set_confirmable_tip(tip);
+                        tip
                     }
                     _ => None,
                 };

@@ -184,6 +184,9 @@ pub const DISK_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Every member sends the whole membership to every other at each tick.
 pub const MAX_MEMBER_COUNT: usize = 16;
 
+/// A follower refuses a client's token whose record it has not synced within this time.
+pub const TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[cfg(test)]
 mod tests {
     use super::*;

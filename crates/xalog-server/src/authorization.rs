@@ -28,6 +28,7 @@ fn get_permitted_roles(path: &str) -> Option<&'static [Role]> {
         (
             "/xalog.v1.ResourceManager"
             | "/xalog.v1.ChangeFeed"
+            | "/xalog.v1.FollowerConfirmation"
             | "/grpc.health.v1.Health"
             | "/grpc.reflection.v1.ServerReflection"
             | "/grpc.reflection.v1alpha.ServerReflection",

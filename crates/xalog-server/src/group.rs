@@ -1,6 +1,6 @@
 //! What clients and operators see of a group's member.
 
-use std::{net::IpAddr, time::Instant};
+use std::{net::IpAddr, sync::atomic::Ordering::Relaxed, time::Instant};
 
 use futures::{
     StreamExt,
@@ -86,7 +86,10 @@ pub(crate) fn watch_members(
         info.member_addresses = addresses.borrow_and_update().clone();
         info.has_old_votes = Some(*has_old_votes.borrow_and_update());
         let response = Some(Response::GetStoreInfo(info.clone()));
-        Some((MultiplexResponse { request_id, response, synced_position }, (addresses, has_old_votes, info)))
+        Some((
+            MultiplexResponse { request_id, response, synced_position, token: None },
+            (addresses, has_old_votes, info),
+        ))
     })
     .boxed()
 }
@@ -115,6 +118,7 @@ pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
             member_last_record = report.last_sequence, "Sequence number of the last synced record";
             member_voters = report.voter_count, "Voters in this member's group, without the demoted ones";
             elections_total = report.election_count, "Elections that this process has started";
+            confirmed_tokens_total = member.confirmed_token_count.load(Relaxed), "Provisional responses of a leader that this member has confirmed to clients";
             member_slow = u8::from(report.health.is_slow), "1 while this member's delay far exceeds that of most other voters";
             member_sync_delay_seconds = convert_to_seconds(delay.sync_us), "Sustained delay from the writes and syncs of the log";
             member_network_delay_seconds = convert_to_seconds(delay.network_us), "Sustained delay of round trips to a write quorum, beyond the shortest";

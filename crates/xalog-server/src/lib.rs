@@ -15,6 +15,7 @@ mod diagnostics;
 mod eviction;
 mod expiring_stream;
 mod feed_pages;
+mod follower_confirmation;
 mod framing;
 mod group;
 mod health;

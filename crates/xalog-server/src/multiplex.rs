@@ -26,7 +26,7 @@ use tokio::{
 };
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
-use xalog_engine::{HeldReplies, Reply, StoreId, StreamLiveness};
+use xalog_engine::{HeldReplies, ProvisionalReplies, ProvisionalReply, Reply, StoreId, StreamLiveness};
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 use xalog_replication::group::GroupMember;
 
@@ -172,6 +172,8 @@ struct MultiplexStream {
     tasks: JoinSet<(Reply, ReplyContext)>,
     task_spreader: TaskSpreader,
     held_replies: HeldReplies<ReplyContext>,
+    /// Set while the client wants them. Each has its request's ID.
+    provisional_replies: Option<ProvisionalReplies<(u64, Option<Reservation>)>>,
     /// The memory of the last request that did not wait, which is still in the processor's cache.
     spare_future: Option<ReusableBoxFuture<'static, Reply>>,
     recorder: RequestRecorder,
@@ -204,6 +206,7 @@ impl MultiplexStream {
             tasks: JoinSet::new(),
             task_spreader: TaskSpreader::new(node.request_threads.get().map_or(&[], Vec::as_slice)),
             held_replies: HeldReplies::new(&engine),
+            provisional_replies: None,
             spare_future: None,
             recorder: node.request_metrics.create_recorder(),
             session: Arc::new(Session {
@@ -250,6 +253,11 @@ impl MultiplexStream {
         self.host_recorder.record_request(&self.member, header.arrival_time);
         if matches!(&request, Request::Execute(execute) if execute.bind_to_stream) {
             self.liveness_monitor.start_checks();
+        }
+        if let Request::GetStoreInfo(info) = &request
+            && let Some(is_enabled) = info.sends_provisional_responses
+        {
+            self.provisional_replies = is_enabled.then(|| ProvisionalReplies::new(&self.session.engine));
         }
         let charge = self.pending_budgets.assign_budget(&mut request);
         let read = copy_read(&request);
@@ -302,6 +310,12 @@ impl MultiplexStream {
             self.record_reply(context.header, &reply);
             self.held_replies.add_deferred_reply(reply, context);
         } else {
+            // A reply whose results are encoded lacks them.
+            if let Some(replies) = self.provisional_replies.as_mut().filter(|_| context.results.is_empty()) {
+                let budget = &self.session.reply_budget;
+                let size = estimate_response_size(&reply.response);
+                replies.offer_reply(&reply, || (context.header.request_id, budget.reserve_reply(size)));
+            }
             self.held_replies.add_reply(reply, context);
         }
     }
@@ -330,7 +344,20 @@ impl MultiplexStream {
             request_id: header.request_id,
             response: Some(reply.response),
             synced_position: self.held_replies.get_durable_sequence(),
+            token: None,
         })
+    }
+
+    fn take_provisional_response(&mut self) -> Option<MultiplexResponse> {
+        loop {
+            let ProvisionalReply { response, durable_at, tag: (request_id, _), .. } =
+                self.provisional_replies.as_mut()?.take_synced_reply()?;
+            let epoch = self.session.engine.get_log().get_incarnation();
+            if let Some(token) = self.member.issue_token(epoch, durable_at) {
+                let (response, token) = (Some(response), Some(token.into()));
+                return Some(MultiplexResponse { request_id, response, synced_position: 0, token });
+            }
+        }
     }
 
     fn stop_requests(&mut self) {
@@ -392,6 +419,10 @@ impl MultiplexStream {
         }
         true
     }
+
+    fn poll_provisional_replies(&mut self, context: &mut Context<'_>) -> bool {
+        self.provisional_replies.as_mut().is_some_and(|replies| replies.poll_progress(context).is_ready())
+    }
 }
 
 impl Stream for MultiplexStream {
@@ -403,7 +434,7 @@ impl Stream for MultiplexStream {
             if this.requests.is_none() {
                 this.held_replies.release_deferred_replies();
             }
-            if let Some(response) = this.take_response() {
+            if let Some(response) = this.take_provisional_response().or_else(|| this.take_response()) {
                 return Poll::Ready(Some(Ok(response)));
             }
             if this.requests.is_none() && this.tasks.is_empty() && this.held_replies.get_reply_count() == 0 {
@@ -415,7 +446,8 @@ impl Stream for MultiplexStream {
             let has_changed = this.poll_tasks(context)
                 || this.poll_requests(context)
                 || this.poll_stop_signal(context)
-                || this.poll_held_replies(context);
+                || this.poll_held_replies(context)
+                || this.poll_provisional_replies(context);
             if !has_changed {
                 return Poll::Pending;
             }

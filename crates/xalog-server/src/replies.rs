@@ -73,6 +73,10 @@ impl EncodedResults {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn restore_into(self, response: &mut Response) {
         let result = match response {
             Response::Execute(response) => response.merge(&self.0[..]),

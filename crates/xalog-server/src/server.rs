@@ -38,6 +38,7 @@ use crate::{
     authorization::AuthorizedRoutes,
     change_feed::{SUBSCRIBE_PATH, serve_subscription},
     diagnostics::DiagnosticsRecorder,
+    follower_confirmation::{CONFIRM_TOKENS_PATH, confirm_tokens},
     health::HealthService,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
@@ -126,6 +127,7 @@ fn build_routes(node: &Arc<ServerState>) -> AuthorizedRoutes {
         .layer(middleware::map_response(attach_reservation))
         .route_layer(middleware::from_fn_with_state(node.request_limits.clone(), receive_unary_request))
         .route("/xalog.v1.ResourceManager/Multiplex", any(open_stream).with_state(node.clone()))
+        .route(CONFIRM_TOKENS_PATH, any(confirm_tokens).with_state(node.clone()))
         .route(SUBSCRIBE_PATH, any(serve_subscription).with_state(node.clone()))
         .merge(crate::archive_source::create_routes(node.clone()))
         .route(CALL_PATH, any(serve_replication).with_state(node.member.clone()));

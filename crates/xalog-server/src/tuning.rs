@@ -139,3 +139,6 @@ pub(crate) const KEYS_PER_CONTENTION_SHARD: usize = 32;
 pub(crate) const SLOW_LOG_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) const MAX_SLOW_LINE_COUNT: usize = 10;
 pub(crate) const MAX_LOGGED_KEY_LENGTH: usize = 128;
+
+/// A `ConfirmationToken` with the processes of four followers has 56 bytes.
+pub const MAX_TOKEN_SIZE: usize = 256;

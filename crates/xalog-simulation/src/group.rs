@@ -4,6 +4,7 @@
 mod backups;
 mod change_feed;
 mod cluster;
+mod confirming_clients;
 #[cfg(test)]
 mod directed_tests;
 mod disk_faults;
@@ -260,6 +261,7 @@ impl World {
                 result = supervise_machines(&group) => result,
                 result = self.follow_leaders(leaderships, &group) => result,
                 result = run_rounds(&group) => result,
+                Err(error) = confirming_clients::run_confirming_clients(&group) => Err(error),
                 Err(error) = change_feed::consume_change_feed(&group), if has_consumer => Err(error),
             };
             self.coverage.merge_counts(&group.borrow().coverage);

@@ -1,5 +1,6 @@
 //! The client against scripted nodes, so that each test decides what is answered and when.
 
+mod follower_confirmation;
 mod group;
 mod scripted_node;
 

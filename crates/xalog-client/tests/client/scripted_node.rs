@@ -52,8 +52,16 @@ impl ScriptedStream {
     }
 
     pub fn send_response(&self, request_id: u64, response: Response, synced_position: u64) {
-        let message = MultiplexResponse { request_id, response: Some(response), synced_position };
+        let message =
+            MultiplexResponse { request_id, response: Some(response), synced_position, token: None };
         self.responses.unbounded_send(Ok(message)).unwrap();
+    }
+
+    pub fn send_provisional_response(&self, request_id: u64, response: Response, token: ConfirmationToken) {
+        let (response, token) = (Some(response), Some(token.into()));
+        self.responses
+            .unbounded_send(Ok(MultiplexResponse { request_id, response, synced_position: 0, token }))
+            .unwrap();
     }
 
     pub async fn answer_handshake(&mut self, response: Response) -> GetStoreInfoRequest {
@@ -98,7 +106,11 @@ impl Service<tonic::Request<Streaming<MultiplexRequest>>> for ScriptedService {
 }
 
 #[derive(Clone)]
-struct HttpService(ScriptedService, Arc<Mutex<Probes>>);
+struct HttpService(ScriptedService, Arc<Mutex<Probes>>, mpsc::UnboundedSender<TokenStream>);
+
+/// The node's side of `ConfirmTokens`.
+pub type TokenStream =
+    (Streaming<ConfirmationToken>, mpsc::UnboundedSender<Result<TokenConfirmation, Status>>);
 
 impl Service<http::Request<Body>> for HttpService {
     type Response = http::Response<Body>;
@@ -117,6 +129,16 @@ impl Service<http::Request<Body>> for HttpService {
             let mut server = tonic::server::Grpc::new(tonic_prost::ProstCodec::default());
             return async move { Ok(server.unary(service, request).await) }.boxed();
         }
+        if request.uri().path().ends_with("/ConfirmTokens") {
+            let streams = self.2.clone();
+            let service = tower::service_fn(move |call: tonic::Request<Streaming<ConfirmationToken>>| {
+                let (confirmations, receiver) = mpsc::unbounded();
+                let _ = streams.unbounded_send((call.into_inner(), confirmations));
+                std::future::ready(Ok(tonic::Response::new(receiver)))
+            });
+            let mut server = tonic::server::Grpc::new(tonic_prost::ProstCodec::default());
+            return async move { Ok(server.streaming(service, request).await) }.boxed();
+        }
         let service = self.0.clone();
         let codec = tonic_prost::ProstCodec::default();
         async move { Ok(tonic::server::Grpc::new(codec).streaming(service, request).await) }.boxed()
@@ -126,6 +148,7 @@ impl Service<http::Request<Body>> for HttpService {
 pub struct ScriptedNode {
     pub endpoint: String,
     pub probes: Arc<Mutex<Probes>>,
+    pub token_streams: mpsc::UnboundedReceiver<TokenStream>,
     streams: mpsc::UnboundedReceiver<ScriptedStream>,
 }
 
@@ -134,12 +157,13 @@ impl ScriptedNode {
         let incoming = TcpIncoming::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let endpoint = incoming.local_addr().unwrap().to_string();
         let (sender, streams) = mpsc::unbounded();
+        let (token_sender, token_streams) = mpsc::unbounded();
         let probes = Arc::<Mutex<Probes>>::default();
-        tokio::spawn(
-            Server::builder()
-                .serve_with_incoming(HttpService(ScriptedService(sender), probes.clone()), incoming),
-        );
-        Self { endpoint, probes, streams }
+        tokio::spawn(Server::builder().serve_with_incoming(
+            HttpService(ScriptedService(sender), probes.clone(), token_sender),
+            incoming,
+        ));
+        Self { endpoint, probes, token_streams, streams }
     }
 
     pub async fn accept_stream(&mut self) -> ScriptedStream {

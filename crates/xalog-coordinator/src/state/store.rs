@@ -215,6 +215,7 @@ pub(crate) fn build_client_options(options: &CoordinatorOptions) -> ClientOption
         tls: options.tls.clone(),
         tls_context: options.tls_context.clone(),
         detects_failures: true,
+        follower_confirmation: options.follower_confirmation,
         application_name: options.application_name.clone(),
         ..Default::default()
     }

@@ -21,11 +21,11 @@ use crate::{
 };
 
 /// A wait for the log, which is kept for as long as the queue needs the same `Target`.
-struct LogWait<Target>(Option<(Target, BoxFuture<'static, Result<(), LogError>>)>);
+pub(super) struct LogWait<Target>(pub Option<(Target, BoxFuture<'static, Result<(), LogError>>)>);
 
 impl<Target: Copy + PartialEq> LogWait<Target> {
     /// Registers no waker if `target` is `None`.
-    fn poll_target(
+    pub fn poll_target(
         &mut self,
         target: Option<Target>,
         start_wait: impl FnOnce(Target) -> BoxFuture<'static, Result<(), LogError>>,

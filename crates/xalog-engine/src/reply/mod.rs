@@ -1,12 +1,16 @@
 //! The engine's answer to a request, and the wait before it may be sent.
 
 mod held_replies;
+mod provisional_replies;
 mod queue;
 
 use xalog_log::SyncMode;
 use xalog_proto::Response;
 
-pub use self::held_replies::HeldReplies;
+pub use self::{
+    held_replies::HeldReplies,
+    provisional_replies::{ProvisionalReplies, ProvisionalReply},
+};
 use crate::trace::RequestTrace;
 
 /// A response, which must not be sent before the log is durable up to `durable_at`, and

@@ -213,7 +213,7 @@ impl Link {
     fn forward_request(&self, request_id: u64, mut request: Request, sender: &UnboundedSender<Outgoing>) {
         // The proxy hides the members, and a history has at most one response for each request.
         if let Request::GetStoreInfo(request) = &mut request {
-            request.watch_members = false;
+            (request.watch_members, request.sends_provisional_responses) = (false, None);
         }
         let state = &mut *self.state.lock();
         let mut delay = Duration::ZERO;

@@ -150,10 +150,13 @@ impl GroupMember {
         let engine = self.get_leading_engine().ok_or_else(create_error)?;
         let log = engine.get_log();
         if sequence == PRESENT_SEQUENCE {
+            // A follower may have confirmed any synced record to a client, and a lagging one can confirm the round.
+            let synced_sequence = log.get_synced_sequence();
             // A deposed leader lacks its successor's commits, and no quorum confirms its round.
             let round = log.get_epoch_rounds().get_next_round();
             log.request_epoch_round(round);
             log.get_epoch_rounds().wait_for_confirmation(round).await?;
+            log.watch_durable_sequence(synced_sequence).await?;
         } else {
             let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, log.watch_durable_sequence(sequence)).await;
         }

@@ -282,6 +282,7 @@ impl Replica {
         let Some(offer) = self.discard_offer.lock().take_if(|offer| offer.token == token) else {
             fail!(Refused, "the copy has changed since the file set for which it was to be discarded")
         };
+        self.set_confirmable_tip(None);
         self.staging.mark_incomplete()?;
         *content = Content::Damaged(content.describe_damage(self.staging.create_incomplete_error()));
         drop(content);

@@ -101,6 +101,15 @@ impl ReplicatorState {
         })
     }
 
+    /// The processes each of which forms a write quorum with the leader: `TOKEN_RECOVERY`, `TOKEN_QUORUM` and, through the
+    /// plan, `TOKEN_SERVING`, `TOKEN_OLD_SIDE` and `TOKEN_NEW_SIDE`.
+    pub fn list_confirming_processes(&self) -> Vec<u64> {
+        let completes_quorum = |follower: &&FollowerState| {
+            follower.can_confirm() && self.plan.is_write_quorum(|id| id == follower.id)
+        };
+        self.followers.values().filter(completes_quorum).filter_map(|follower| follower.process_id).collect()
+    }
+
     /// Whether any successor would have to rebuild its index now, but not after a file transfer that has not failed.
     pub fn awaits_first_index(&self) -> bool {
         let mut voters = self.list_voters().filter(|follower| follower.can_confirm());

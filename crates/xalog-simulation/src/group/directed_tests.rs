@@ -11,6 +11,7 @@ mod held_replies;
 mod large_stores;
 mod old_disks;
 mod outdated_names;
+mod tokens;
 mod votes;
 
 use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};

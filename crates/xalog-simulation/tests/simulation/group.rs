@@ -30,7 +30,8 @@ fn promises_hold_and_a_group_recovers_when_its_members_fail() {
         "Replace", "AddVoter", "AddLearner", "Remove", "DamageTables", "DamageBatch", "FillVolume", "all of 1 voters count",
         "all of 2 voters count", "all of 3 voters count", "all of 4 voters count", "all of 5 voters count",
         "a learner follows", "polls that find a demoted voter", "a backup is verified", "a backup is interrupted",
-        "Shutdown", "StartCopy",
+        "Shutdown", "StartCopy", "a token confirms a read", "a token confirms an uncommitted record",
+        "a delayed token is confirmed",
     ];
     for name in required_events {
         assert!(coverage.get_count("group", name) > 0, "no run has the event {name:?}\n{coverage}");

@@ -5,6 +5,7 @@ mod bookings;
 mod change_feed;
 mod conversion;
 mod fleet_file;
+mod follower_confirmation;
 mod followers;
 mod lost_segment;
 mod membership;

@@ -8,7 +8,7 @@ use std::sync::{
 use futures::future::try_join_all;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
-use xalog_client::{Branch, Client, ClientOptions, operation, run_with_retries};
+use xalog_client::{Branch, Client, ClientOptions, ConfirmationMode, operation, run_with_retries};
 use xalog_coordinator::{Coordinator, CoordinatorOptions};
 
 use super::{LONG_TIMEOUT, create_directory, wait_until};
@@ -54,10 +54,20 @@ pub struct BookingLoad {
 impl BookingLoad {
     /// The workers without a coordinator reach the first store through `client_endpoint`.
     pub async fn start(endpoints: &[String; 2], client_endpoint: &str) -> Self {
+        Self::start_with_mode(endpoints, client_endpoint, ConfirmationMode::Auto).await
+    }
+
+    pub async fn start_with_mode(
+        endpoints: &[String; 2],
+        client_endpoint: &str,
+        follower_confirmation: ConfirmationMode,
+    ) -> Self {
         let directory = create_directory();
-        let options = CoordinatorOptions { retry_timeout: LONG_TIMEOUT, ..Default::default() };
+        let options =
+            CoordinatorOptions { retry_timeout: LONG_TIMEOUT, follower_confirmation, ..Default::default() };
         let coordinator = Coordinator::open(directory.path(), endpoints, options).await.unwrap();
-        let options = ClientOptions { connect_timeout: LONG_TIMEOUT, ..Default::default() };
+        let options =
+            ClientOptions { connect_timeout: LONG_TIMEOUT, follower_confirmation, ..Default::default() };
         let clients =
             [client_endpoint, &endpoints[1]].map(|endpoint| Client::new(endpoint, options.clone()).unwrap());
         let (commit_counts, is_stopped) =

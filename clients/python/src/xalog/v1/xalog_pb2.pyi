@@ -571,18 +571,20 @@ class HistoryPoint(_message.Message):
     def __init__(self, store_id: _Optional[bytes] = ..., incarnation: _Optional[int] = ..., synced_position: _Optional[int] = ..., timeline_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class GetStoreInfoRequest(_message.Message):
-    __slots__ = ("expected_store_id", "known_point", "session", "skip_stale_mark", "watch_members")
+    __slots__ = ("expected_store_id", "known_point", "session", "skip_stale_mark", "watch_members", "sends_provisional_responses")
     EXPECTED_STORE_ID_FIELD_NUMBER: _ClassVar[int]
     KNOWN_POINT_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     SKIP_STALE_MARK_FIELD_NUMBER: _ClassVar[int]
     WATCH_MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    SENDS_PROVISIONAL_RESPONSES_FIELD_NUMBER: _ClassVar[int]
     expected_store_id: bytes
     known_point: HistoryPoint
     session: Session
     skip_stale_mark: bool
     watch_members: bool
-    def __init__(self, expected_store_id: _Optional[bytes] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., session: _Optional[_Union[Session, _Mapping]] = ..., skip_stale_mark: _Optional[bool] = ..., watch_members: _Optional[bool] = ...) -> None: ...
+    sends_provisional_responses: bool
+    def __init__(self, expected_store_id: _Optional[bytes] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., session: _Optional[_Union[Session, _Mapping]] = ..., skip_stale_mark: _Optional[bool] = ..., watch_members: _Optional[bool] = ..., sends_provisional_responses: _Optional[bool] = ...) -> None: ...
 
 class Session(_message.Message):
     __slots__ = ("owner_id", "epoch")
@@ -797,7 +799,7 @@ class MultiplexRequest(_message.Message):
     def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteRequest, _Mapping]] = ..., prepare: _Optional[_Union[PrepareRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., rollback: _Optional[_Union[RollbackRequest, _Mapping]] = ..., recover: _Optional[_Union[RecoverRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesRequest, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoRequest, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchRequest, _Mapping]] = ..., forget: _Optional[_Union[ForgetRequest, _Mapping]] = ..., create_snapshot: _Optional[_Union[CreateSnapshotRequest, _Mapping]] = ..., advance_snapshot: _Optional[_Union[AdvanceSnapshotRequest, _Mapping]] = ..., release_snapshot: _Optional[_Union[ReleaseSnapshotRequest, _Mapping]] = ...) -> None: ...
 
 class MultiplexResponse(_message.Message):
-    __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "create_snapshot", "advance_snapshot", "release_snapshot", "error", "synced_position")
+    __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "create_snapshot", "advance_snapshot", "release_snapshot", "error", "synced_position", "token")
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     EXECUTE_FIELD_NUMBER: _ClassVar[int]
     PREPARE_FIELD_NUMBER: _ClassVar[int]
@@ -814,6 +816,7 @@ class MultiplexResponse(_message.Message):
     RELEASE_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     SYNCED_POSITION_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
     request_id: int
     execute: ExecuteResponse
     prepare: PrepareResponse
@@ -830,4 +833,23 @@ class MultiplexResponse(_message.Message):
     release_snapshot: ReleaseSnapshotResponse
     error: Error
     synced_position: int
-    def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteResponse, _Mapping]] = ..., prepare: _Optional[_Union[PrepareResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., rollback: _Optional[_Union[RollbackResponse, _Mapping]] = ..., recover: _Optional[_Union[RecoverResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesResponse, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoResponse, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchResponse, _Mapping]] = ..., forget: _Optional[_Union[ForgetResponse, _Mapping]] = ..., create_snapshot: _Optional[_Union[CreateSnapshotResponse, _Mapping]] = ..., advance_snapshot: _Optional[_Union[AdvanceSnapshotResponse, _Mapping]] = ..., release_snapshot: _Optional[_Union[ReleaseSnapshotResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., synced_position: _Optional[int] = ...) -> None: ...
+    token: ConfirmationToken
+    def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteResponse, _Mapping]] = ..., prepare: _Optional[_Union[PrepareResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., rollback: _Optional[_Union[RollbackResponse, _Mapping]] = ..., recover: _Optional[_Union[RecoverResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesResponse, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoResponse, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchResponse, _Mapping]] = ..., forget: _Optional[_Union[ForgetResponse, _Mapping]] = ..., create_snapshot: _Optional[_Union[CreateSnapshotResponse, _Mapping]] = ..., advance_snapshot: _Optional[_Union[AdvanceSnapshotResponse, _Mapping]] = ..., release_snapshot: _Optional[_Union[ReleaseSnapshotResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., synced_position: _Optional[int] = ..., token: _Optional[_Union[ConfirmationToken, _Mapping]] = ...) -> None: ...
+
+class ConfirmationToken(_message.Message):
+    __slots__ = ("epoch", "sequence", "process_ids")
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    PROCESS_IDS_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    sequence: int
+    process_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., process_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class TokenConfirmation(_message.Message):
+    __slots__ = ("is_confirmed", "process_id")
+    IS_CONFIRMED_FIELD_NUMBER: _ClassVar[int]
+    PROCESS_ID_FIELD_NUMBER: _ClassVar[int]
+    is_confirmed: bool
+    process_id: int
+    def __init__(self, is_confirmed: _Optional[bool] = ..., process_id: _Optional[int] = ...) -> None: ...

@@ -6,7 +6,7 @@ use super::*;
 const STALL_DURATION: Duration = Duration::from_millis(200);
 
 /// With a sync interval, no batch is sent ahead of the leader's sync.
-fn run_without_sync_interval(schedule: impl AsyncFn(Fixture)) {
+pub fn run_without_sync_interval(schedule: impl AsyncFn(Fixture)) {
     fixture::run_schedule_with_options(
         MEMBER_COUNT,
         |options| options.sync_interval = Duration::ZERO,
@@ -16,7 +16,7 @@ fn run_without_sync_interval(schedule: impl AsyncFn(Fixture)) {
 
 impl Fixture {
     /// The leader syncs nothing until the result is dropped.
-    async fn stall_leader_syncs(&self) -> impl Sized + use<> {
+    pub async fn stall_leader_syncs(&self) -> impl Sized + use<> {
         self.start_next_segment().await;
         self.processes[LEADER_INDEX].host.scheduler.hold_point("log.before_sync")
     }

@@ -94,7 +94,7 @@ impl Script {
 
     pub fn answer(&mut self, index: usize, response: Response) -> &mut Self {
         let (request_id, response) = (index as u64, Some(response));
-        self.append(EventKind::Response(MultiplexResponse { request_id, response, synced_position: 0 }))
+        self.append(EventKind::Response(MultiplexResponse { request_id, response, ..Default::default() }))
     }
 
     pub fn call(&mut self, request: Request, response: Response) -> &mut Self {

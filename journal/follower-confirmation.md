@@ -1,0 +1,67 @@
+# Follower confirmation
+
+## Problem
+
+With a leader in each zone, two thirds of a booking's branches go to another zone. Each then crossed between zones twice: to the leader, and from there to a
+follower. The physical limit is one crossing, because the client's own zone has a member. The [roofline program](fleet-benchmark.md) reaches it.
+
+| Option | Result |
+|---|---|
+| **The leader answers after its own sync, and the client has its near follower confirm that** | Below |
+| Reads that only the vote confirms† | A replaced leader would give stale values to the application's code, which breaks promise 5. It gains nothing on a hot row |
+| Follower reads† | A read index costs the same crossing. The standby has no locks, and replays a tail that may not be committed |
+| Leases† | A promise would depend on clocks |
+| No ordinary reply after a provisional one† | A spike cost 16 to 17% more CPU time instead of 22 to 30%. But a slow follower would need a timeout, and history points would not advance |
+
+† Argued or spiked, and not built.
+
+## Rules
+
+The token is the epoch, a sequence number and process IDs. The follower evaluates no membership. Each rule has a mutation in `group.pml`, which the search refutes.
+
+| The leader issues a token only if | Mutation | Planted bug |
+|---|---|---|
+| It has synced the reply's record. A read waits too, because it may show an unsynced commit | `TOKEN_LEADER_SYNC` | `directed-token-before-leader-sync` |
+| It has not stepped down, checked after the request's arrival | `TOKEN_LEADERSHIP` | `directed-token-after-step-down` |
+| It may acknowledge, which a growing sole voter may not | `TOKEN_SERVING` | |
+| Each named process is recovered | `TOKEN_RECOVERY` | `directed-token-of-unrecovered-follower` |
+| It forms a write quorum with each, on both sides of a joint membership | `TOKEN_QUORUM`, `TOKEN_OLD_SIDE`, `TOKEN_NEW_SIDE` | `directed-token-without-quorum` |
+| That is its own membership, read after the sync | `TOKEN_LEADER_MEMBERSHIP` | |
+
+| The follower confirms only if | Mutation | Planted bug |
+|---|---|---|
+| The token names its process. Its own recovery would not do: a copied directory's process may not have heard that it is replaced | `CHECK_PROCESS` | `directed-token-of-any-process` |
+| Its promise equals the epoch now, so no confirmation is cached | `CHECK_READ_PROMISE`, `CHECK_WRITE_PROMISE` | `directed-token-after-later-promise` |
+| Its synced tip has that epoch, and at least that sequence | `CHECK_TIP_EPOCH`, `CHECK_SEQUENCE` | `group-token-without-record` |
+
+A member's recovery and the end of a joint membership must keep using the leader's *sent* tip. With the confirmed one, both lose a vote
+(`UNCONFIRMED_RECOVERY_TIP`, `UNCONFIRMED_RETAINED_TIP`). Two rules are not modelled: both members check the VM's generation, as they do for each other's
+calls, and tokens need format 6.
+
+The simulation's confirming clients take tokens from every leader, also a deposed one, and present each to every process, at once and up to 3 s later. No
+successor may lack a confirmed record, and no read may be confirmed after a successor has served. They send no request, so recorded seeds keep their schedules.
+
+## The durable sequence is no longer the limit of what clients know
+
+The leader's synced sequence is. These are all readers of the durable one:
+
+| Reader | Consequence |
+|---|---|
+| `GetStoreInfo` and conditional rollbacks, which compare a history point with it | A point from a token would mark a healthy store stale. So a provisional response has no position |
+| A follower's subscription that starts at the present | **Changed:** it waits until the synced sequence is durable, because a lagging follower can confirm its round (`directed-present-before-confirmed-record`) |
+| A leader's subscription, the archiver, `GetTransaction` | They already wait for the end of the log |
+| Reads of values that may be unsynced, retention, status | A lower sequence only reads memory first, retains longer or reports less |
+| The clients' failure detectors | They ignore provisional responses, which a partitioned leader also sends |
+| A manager's decision record | Its history point may precede a confirmed vote, as a one-sync commit's always does. The next write of the log covers the vote |
+
+The last row narrows one check. If the manager crashes in between, and then the whole store is replaced with a copy from before the vote, its log does not
+reveal that copy. To close that, a node would compare points with its synced sequence, and a client would advance its point after the confirmation. That is
+not modelled, and a mistake there marks a healthy store stale.
+
+## Structure
+
+- A provisional reply is a copy in a queue of its own. Two cursors in the [reply queue](reply-queue.md) would save the copy, but every stream would run that code.
+- A stream turns it on with a `GetStoreInfo`, so no other request carries a flag.
+- A follower answers one stream's tokens in order. That needs no IDs, and limits its waiters to one for each stream.
+- Clients use the shortest round trip ever seen on a connection. A moving average would turn the option on under load, just when CPU time is short.
+- A client in the leader's zone opens no further connection, because the leader's round trip alone rules out a gain.

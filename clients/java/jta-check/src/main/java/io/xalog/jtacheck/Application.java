@@ -69,6 +69,7 @@ final class Application implements AutoCloseable {
                 deployment.options.coldRegisterCount);
         List<String> jvmOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"));
         jvmOptions.add("-Djdk.net.hosts.file=" + proxy.writeHostsFile(directory));
+        jvmOptions.add("-Dxalog.followerConfirmation=" + deployment.options.confirmationMode);
         process = new ChildProcess(
                 ChildProcess.buildJavaCommand(jvmOptions, BookingProcess.class, List.of(new Gson().toJson(settings))),
                 directory.resolve(getRunName() + ".log"));

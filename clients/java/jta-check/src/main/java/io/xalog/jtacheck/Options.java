@@ -32,6 +32,9 @@ final class Options {
     @Option(names = "--snapshots", description = "Read fleet snapshots and their change feeds beside the bookings.")
     boolean usesSnapshots;
 
+    @Option(names = "--follower-confirmation", description = "The JVMs' xalog.followerConfirmation: auto, on or off.")
+    String confirmationMode = "auto";
+
     @Option(names = "--cold-registers", description = "The further registers of each store, of 4 kB each.")
     int coldRegisterCount;
 

@@ -22,6 +22,7 @@ public final class ChannelFactory {
     private final LoadingCache<String, HostLookup> lookups;
     private final int threadCount =
             NetworkThreads.parseThreadCount(System.getProperty(NetworkThreads.THREAD_COUNT_PROPERTY, "1"));
+    private final FollowerSelector.Mode confirmationMode;
     private volatile boolean isClosed;
 
     public ChannelFactory(TlsFiles tlsFiles) {
@@ -33,6 +34,11 @@ public final class ChannelFactory {
     }
 
     public ChannelFactory(TlsFiles tlsFiles, HostLookup.SystemResolver resolver, String applicationName) {
+        this(tlsFiles, resolver, applicationName, System.getProperty(FollowerSelector.MODE_PROPERTY, "auto"));
+    }
+
+    ChannelFactory(TlsFiles tlsFiles, HostLookup.SystemResolver resolver, String applicationName, String modeName) {
+        confirmationMode = FollowerSelector.parseMode(modeName);
         commonMetadata = ClientName.createMetadata(applicationName);
         this.tlsFiles = tlsFiles;
         lookups = CacheBuilder.newBuilder().maximumSize(MAX_HOST_COUNT)
@@ -54,6 +60,10 @@ public final class ChannelFactory {
                 commonMetadata, getEventLoops().next());
         channel.startConnection(lookups.getUnchecked(address.getHost()).getAddresses());
         return channel;
+    }
+
+    FollowerSelector.Mode getConfirmationMode() {
+        return confirmationMode;
     }
 
     EventLoopGroup getEventLoops() {

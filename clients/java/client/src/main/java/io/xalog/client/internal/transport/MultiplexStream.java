@@ -40,12 +40,15 @@ public class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     /** Null until the members change. */
     private List<String> updatedAddresses;
     private volatile Status closeStatus;
+    /** To the follower that confirms provisional responses. Null while there is none. */
+    private volatile TokenStream tokenStream;
     /** The node's. 0 before the handshake. */
     private volatile int protocolVersion;
     /** The value of responseCount at which the failure detector last found the stream silent. */
     private volatile long silentResponseCount = -1;
     // Written only by the listener methods, which run on one event loop.
     private volatile long syncedPosition;
+    private long messageCount;
     private volatile long responseCount;
     private volatile long lastResponseTime;
     private volatile boolean isDeposed;
@@ -93,6 +96,29 @@ public class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     public void requestDeferredResponses() {
         if (deferredCount.get() > 0) {
             sendProbe();
+        }
+    }
+
+    TokenStream findTokenStream() {
+        return tokenStream;
+    }
+
+    /** Closes the previous one. With null, the node stops sending provisional responses. */
+    void setTokenStream(TokenStream newStream) {
+        closeTokenStream();
+        tokenStream = newStream;
+        // close() sets closeStatus before it reads tokenStream, so one of the two closes it.
+        if (isClosed()) {
+            closeTokenStream();
+        }
+        sendRequest(MultiplexRequest.newBuilder()
+                .setGetStoreInfo(GetStoreInfoRequest.newBuilder().setSendsProvisionalResponses(newStream != null)));
+    }
+
+    private void closeTokenStream() {
+        TokenStream stream = tokenStream;
+        if (stream != null) {
+            stream.close();
         }
     }
 
@@ -181,6 +207,7 @@ public class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         }
         channel.close();
         failPendingRequests();
+        closeTokenStream();
     }
 
     private void failPendingRequests() {
@@ -194,6 +221,18 @@ public class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     @Override
     public void onMessage(MultiplexResponse message) {
+        // The call delivers only as many messages as were requested.
+        if (++messageCount % Integer.MAX_VALUE == 0) {
+            call.request(Integer.MAX_VALUE);
+        }
+        // A partitioned leader also sends these, so they show neither progress nor a position.
+        if (message.hasToken()) {
+            TokenStream follower = tokenStream;
+            if (follower != null) {
+                follower.confirmToken(message.getToken(), () -> completeRequest(message));
+            }
+            return;
+        }
         // The position advances before the caller sees the response that it covers.
         syncedPosition = Math.max(syncedPosition, message.getSyncedPosition());
         responseCount++;
@@ -204,16 +243,18 @@ public class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         if (message.getGetStoreInfo().hasHasOldVotes()) {
             mayHaveOldVotes = message.getGetStoreInfo().getHasOldVotes();
         }
+        if (!completeRequest(message) && message.hasGetStoreInfo()) {
+            updateMembers(message.getGetStoreInfo().getMemberAddressesList());
+        }
+    }
+
+    /** Returns false unless message is the first answer to a pending request. */
+    private boolean completeRequest(MultiplexResponse message) {
         CompletableFuture<MultiplexResponse> response = pendingRequests.remove(message.getRequestId());
         if (response != null) {
             response.complete(message);
-        } else if (message.hasGetStoreInfo()) {
-            updateMembers(message.getGetStoreInfo().getMemberAddressesList());
         }
-        // The call delivers only as many messages as were requested.
-        if (responseCount % Integer.MAX_VALUE == 0) {
-            call.request(Integer.MAX_VALUE);
-        }
+        return response != null;
     }
 
     @Override

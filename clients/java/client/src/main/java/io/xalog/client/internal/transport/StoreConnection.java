@@ -156,6 +156,7 @@ public class StoreConnection {
                 currentStream = stream;
             }
             result.complete(stream);
+            new FollowerSelector(stream, members, channelFactory, opener.getStoreId()).checkStream();
         } catch (XalogException | InterruptedException exception) {
             result.completeExceptionally(exception);
         }

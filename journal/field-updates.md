@@ -57,8 +57,8 @@ for every other key that the branch has locked. That delayed later adds, so such
 | That read is lazy | Recovery reads every held row | A failover would wait for cold reads, at a time at which no follower can repair a damaged row |
 | A read of fields waits only for the sync of its own fields' commits | It waits for the row's version | A hot row's version is never durable, so each read of its tariff would cost a replicated sync |
 
-The lazy read has a price. If three reads, 100 ms apart, and a repair from the followers find no intact copy, the commit writes a damaged row, because a yes
-vote must commit. A disk that fails reads for longer than that, on a node without peers, thus loses a row that it might have returned later.
+The lazy read has a price: the commit fails while its row is unreadable. It writes a damaged row only once every copy is proven damaged. At first it did so
+after any three failed reads, which [lost rows](bugs/commit-damages-unreadable-row.md).
 
 ## Contended rows
 

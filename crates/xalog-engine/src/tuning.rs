@@ -24,7 +24,7 @@ pub const MAX_UPDATED_VALUE_LENGTH: usize = 4096;
 pub const MAX_FIELD_COUNT: usize = 64;
 /// A row keeps the state of this many fields after their last reservation.
 pub const MAX_IDLE_COUNTER_COUNT: usize = 8;
-/// A commit makes the damage of an unreadable row permanent, so it repeats a read that a transient fault may have failed.
+/// A commit makes the damage of a row permanent, so it repeats a read that a transient fault may have failed.
 pub const RESTORED_ROW_READ_COUNT: usize = 3;
 pub const RESTORED_ROW_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 

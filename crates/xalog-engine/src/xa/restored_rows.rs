@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tokio::time::sleep;
-use xalog_index::{Entry, Key};
+use xalog_index::{Entry, Key, Value};
+use xalog_log::{LogError, SegmentId};
+use xalog_platform::file_system::ReadMode;
 use xalog_proto::ErrorCode;
 
 use crate::{
@@ -16,7 +18,10 @@ use crate::{
     node::Node,
     reads::ReadPriority,
     request_error::RequestError,
-    state::{branches::PreparedBranch, values::get_value_length},
+    state::{
+        branches::PreparedBranch,
+        values::{ReadFailure, get_value_length, read_stored_value},
+    },
     tuning::{RESTORED_ROW_READ_COUNT, RESTORED_ROW_RETRY_INTERVAL},
 };
 
@@ -81,12 +86,14 @@ impl Node {
         Ok(())
     }
 
-    /// Returns `None` once no read and no repair has found an intact copy.
+    /// Returns `None` once every copy is proven damaged. A commit makes the loss permanent, so any other failure is
+    /// `UNAVAILABLE`.
     async fn read_value_unless_lost(
         self: &Arc<Self>,
         key: &Key,
         entry: Entry,
     ) -> Result<Option<Vec<u8>>, RequestError> {
+        let mut cause = String::new();
         for attempt in 0..RESTORED_ROW_READ_COUNT {
             if attempt > 0 {
                 sleep(RESTORED_ROW_RETRY_INTERVAL).await;
@@ -94,10 +101,46 @@ impl Node {
             let key = key.clone();
             let read = move |node: &Self, mode| node.get_value_reader().read_value(&key, entry, mode);
             match self.run_read(&mut ReadPriority::Decision, read).await {
-                Err(refusal) if refusal.error.code() == ErrorCode::DataCorrupted => {}
+                Err(refusal) if refusal.error.code() == ErrorCode::DataCorrupted => {
+                    cause = refusal.error.message
+                }
                 result => return result,
             }
         }
-        Ok(None)
+        let message = format!(
+            "the branch stays prepared until key {}, to which it adds, is readable or is damaged on every member: {cause}",
+            describe_key(key)
+        );
+        let (node, key) = (self.clone(), key.clone());
+        match self.environment.run_blocking(move || node.is_loss_proven(&key, entry.value)).await {
+            Some(true) => Ok(None),
+            Some(false) => Err(RequestError::new(ErrorCode::Unavailable, message)),
+            None => Err(self.lifetime.refuse_stopped()),
+        }
+    }
+
+    /// An I/O error says nothing about the stored bytes, and neither does a member that has not answered. Blocks.
+    fn is_loss_proven(&self, key: &Key, value: Value) -> bool {
+        let Value::Location { segment, offset, .. } = value else { return false };
+        let (segment, log) = (SegmentId(segment), &self.log);
+        let lacks_other_copy = match log.get_replicator() {
+            None => !self.options.has_followers,
+            // A repair asks every member for each damaged batch of the segment.
+            Some(_)
+                if self.get_store_view().list_lost_offsets(segment).iter().any(|lost| *lost <= offset) =>
+            {
+                true
+            }
+            // A damaged value in an intact batch was written so, on every member.
+            Some(_) => log
+                .find_segment_damage(segment, 0, log.get_tip())
+                .is_ok_and(|damage_offset| damage_offset.is_none_or(|damage_offset| damage_offset > offset)),
+        };
+        // Last, because a repair may have just succeeded.
+        lacks_other_copy
+            && matches!(
+                read_stored_value(log, key, value, ReadMode::Blocking),
+                Err(ReadFailure::DamagedValue(LogError::Corrupted { .. }))
+            )
     }
 }

@@ -11,7 +11,7 @@ use xalog_proto::ErrorCode;
 use xalog_replication::replica::Replica;
 
 use super::*;
-use crate::requests::{build_decision, build_increment, build_recover};
+use crate::requests::{build_decision, build_field_add, build_increment, build_recover, build_update};
 
 const ROW_COUNT: usize = 20;
 /// Within a batch.
@@ -536,6 +536,38 @@ fn a_group_decides_the_holder_of_a_damaged_counter_and_prefers_an_intact_copy() 
         let xid = restart_with_damaged_counter(&mut fixture, damaged_count).await;
         check_counter_after_commit(&mut fixture, xid, has_intact_copy).await;
     });
+}
+
+#[test]
+fn the_commit_of_a_damaged_row_waits_until_every_member_has_answered() {
+    for has_intact_copy in [true, false] {
+        run_with_learner(async |mut fixture| {
+            let (engine, value) = (&fixture.leader_engine, INITIAL_VALUE.to_be_bytes());
+            run_branch(engine, "first", build_put(COUNTER, &value), Completion::Commit).await;
+            let update = build_update(COUNTER, vec![build_field_add(0, 5, None, None)]);
+            let xid = run_branch(engine, "holder", update, Completion::Prepare).await;
+            let update = build_update(COUNTER, vec![build_field_add(0, 0, None, None)]);
+            let later_xid = run_branch(engine, "later", update, Completion::Prepare).await;
+            restart_with_damaged_value(&mut fixture, &value, 1).await;
+            fixture.isolate_member(1);
+            wait_for_next_leader(&mut fixture).await;
+            let commit = build_decision(xid, true, None);
+            let response = run_request(&fixture.leader_engine, commit.clone()).await;
+            let is_refused =
+                matches!(&response, Response::Error(error) if error.code() == ErrorCode::Unavailable);
+            assert!(is_refused, "seed {}: {response:?}", fixture.seed);
+            if !has_intact_copy {
+                fixture.start_process(1, &SimulatedDisk::new(fixture.seed));
+            }
+            fixture.partition_members(&[]);
+            sleep(Duration::from_secs(15)).await;
+            let response = run_request(&fixture.leader_engine, commit).await;
+            assert!(matches!(response, Response::Commit(_)), "seed {}: {response:?}", fixture.seed);
+            // This one finds the first commit's row, which is in an intact batch even if it is damaged.
+            fixture.restart_process(LEADER_INDEX);
+            check_counter_after_commit(&mut fixture, later_xid, has_intact_copy).await;
+        });
+    }
 }
 
 #[test]

@@ -52,8 +52,13 @@ pub fn have_conflict(fields: &[Field], other_fields: &[Field]) -> bool {
 pub struct FieldCounts(BTreeMap<Field, u32>);
 
 impl FieldCounts {
+    /// Reads may have any number of distinct ranges, so only an add that no holder has yet is compared with them.
     pub fn conflicts_with(&self, fields: &[Field]) -> bool {
-        self.0.keys().any(|held| have_conflict(&[*held], fields))
+        // No two held fields conflict.
+        fields.iter().filter(|field| !self.0.contains_key(field)).any(|field| {
+            let first_candidate = Field { is_add: !field.is_add, offset: 0, length: 0 };
+            self.0.range(first_candidate..).any(|(held, _)| held.conflicts_with(*field))
+        })
     }
 
     pub fn add_fields(&mut self, fields: &[Field]) {

@@ -53,4 +53,5 @@ The cores are the limit, except for exclusive rows at Zipf 0.99, where hundreds 
 | `quote-and-book.toml` | 0; 0 | 17,664; 0 | 1,901; 109 |
 | `sailing-cutoff-bursts.toml` | 29,043, which never started; 0 | 26,680; 4,800 | 6,750; 741 |
 
-The cause of the remaining 4,800 retries was not isolated.
+The remaining retries are no lock conflicts. In a repetition at 300 bookings/s on an overloaded machine, all 768 were the coordinator's own: a node had
+[answered no probe](storm.md), so it rolled the attempt back. None of 720 logged slow requests of two further runs had waited for a lock.

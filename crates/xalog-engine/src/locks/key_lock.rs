@@ -26,9 +26,11 @@ struct FieldLocks {
     counts: FieldCounts,
     /// Dropped with the last escrow lock, because other writers do not update it.
     row: Option<SharedRow>,
+    /// Each waits only for the holder that has its grant number, because older ones may hold other fields for hours.
+    observers: BTreeMap<u64, BTreeMap<BranchId, oneshot::Sender<ReleaseSequence>>>,
 }
 
-/// A grant number and a request's owner, which waits until no holder has a lower one.
+/// A grant number and a request's owner. An observer of the whole row waits until no holder has a lower number.
 pub type ObserverId = (u64, BranchId);
 
 pub struct KeyLock {
@@ -106,17 +108,16 @@ impl KeyLock {
         self.list_groups().find_map(|(_, holders)| holders.get_oldest()).map(|holder| holder.hold)
     }
 
-    /// Finds a holder that satisfies `is_match`. With `has_conflict`, it also conflicts with `mode` or `fields`.
+    /// Finds a holder that conflicts with `mode` or `fields`, and satisfies `is_match`.
     pub fn find_holder(
         &self,
         mode: LockMode,
         fields: &[Field],
-        has_conflict: bool,
         is_match: impl Fn(&BranchId) -> bool,
     ) -> Option<BranchId> {
         let holder = self.list_groups().find_map(|(held_mode, holders)| {
             let mut matches = holders.list_holders().filter(|holder| is_match(&holder.owner));
-            if !has_conflict || !held_mode.is_compatible_with(mode) {
+            if !held_mode.is_compatible_with(mode) {
                 matches.next()
             } else if self.has_field_conflict(fields) {
                 matches.find(|holder| have_conflict(&holder.fields, fields))
@@ -200,6 +201,10 @@ impl KeyLock {
         if let Some(locks) = &mut self.field_locks {
             locks.counts.remove_fields(&holder.fields);
             locks.row.take_if(|_| self.holders.is_empty());
+            // Each observes the key again, and gets its release sequence then.
+            for (_, sender) in locks.observers.remove(&holder.grant_number).unwrap_or_default() {
+                let _ = sender.send(0);
+            }
         }
         Some(mode)
     }
@@ -211,17 +216,13 @@ impl KeyLock {
     }
 
     /// Returns `None` unless the key is held for writing since `start_time` or earlier. The grant arrives once the
-    /// holders of that age are gone, of which it also returns the oldest. Unless `fields` is empty, it also returns `None`
-    /// if no holder can change them.
+    /// holders of that age are gone, of which it also returns the oldest.
     pub fn add_observer(
         &mut self,
         owner: &BranchId,
-        fields: &[Field],
         start_time: Instant,
     ) -> Option<(ObserverId, Grant, BranchId)> {
-        if !self.mode.is_write()
-            || (!fields.is_empty() && self.permits_request(owner, LockMode::FieldRead, fields))
-        {
+        if !self.mode.is_write() {
             return None;
         }
         let is_awaited = |holder: &&Holder| holder.hold.grant_time <= start_time;
@@ -232,8 +233,39 @@ impl KeyLock {
         Some((id, grant, holder.owner.clone()))
     }
 
+    /// [`Self::add_observer`] for the holders that can change `fields`. The grant arrives once the newest of them is gone,
+    /// which is usually the last to finish.
+    pub fn add_field_observer(
+        &mut self,
+        owner: &BranchId,
+        fields: &[Field],
+        start_time: Instant,
+    ) -> Option<(ObserverId, Grant, BranchId)> {
+        if self.permits_request(owner, LockMode::FieldRead, fields) {
+            return None;
+        }
+        let is_awaited = |holder: &&Holder| {
+            holder.hold.grant_time <= start_time
+                && (self.mode == LockMode::Exclusive || have_conflict(&holder.fields, fields))
+        };
+        let oldest_owner = self.holders.list_holders().find(is_awaited)?.owner.clone();
+        let grant_number = self.holders.list_holders().rfind(is_awaited)?.grant_number;
+        let (sender, grant) = oneshot::channel();
+        let observers = &mut self.field_locks.get_or_insert_default().observers;
+        observers.entry(grant_number).or_default().insert(owner.clone(), sender);
+        Some(((grant_number, owner.clone()), grant, oldest_owner))
+    }
+
     /// A key can stay locked for hours, so it keeps no allocation of a finished observer.
     pub fn remove_observer(&mut self, id: &ObserverId) {
+        if let Some(locks) = &mut self.field_locks
+            && let Some(observers) = locks.observers.get_mut(&id.0)
+        {
+            observers.remove(&id.1);
+            if observers.is_empty() {
+                locks.observers.remove(&id.0);
+            }
+        }
         self.observers.remove(id);
         if self.observers.is_empty() {
             self.observers = BTreeMap::new();

@@ -171,8 +171,8 @@ fn find_awaited_mode(
     lock.get_held_mode(owner).filter(is_awaited).or_else(find_range)
 }
 
-/// A holder of `key` other than `owner`, directly or through a range, for a request that is not granted. Holders that
-/// conflict with the request precede those that only block a waiter. Among each, branches precede reads, which have no XID.
+/// A holder of `key` other than `owner`, directly or through a range, for a request that is not granted. It conflicts with the
+/// request, or else with a waiter ahead of it. Among each, branches precede reads, which have no XID.
 fn find_other_holder(
     ranges: &KeyView<'_>,
     key: &Key,
@@ -181,14 +181,23 @@ fn find_other_holder(
     mode: LockMode,
     fields: &[Field],
 ) -> Option<BranchId> {
-    let find_holder = |may_be_read: bool, has_conflict: bool| {
-        let is_match = |other: &BranchId| other != owner && (may_be_read || other.is_branch());
-        let holder = lock.and_then(|lock| lock.find_holder(mode, fields, has_conflict, is_match));
-        holder.or_else(|| ranges.find_owner(key, is_match).filter(|_| mode.is_write() || !has_conflict))
+    let find_holder = |requester: &BranchId, mode: LockMode, fields: &[Field]| {
+        [false, true].into_iter().find_map(|may_be_read| {
+            let is_match =
+                |other: &BranchId| other != owner && other != requester && (may_be_read || other.is_branch());
+            let holder = lock.and_then(|lock| lock.find_holder(mode, fields, is_match));
+            holder.or_else(|| ranges.find_owner(key, is_match).filter(|_| mode.is_write()))
+        })
     };
-    [(false, true), (true, true), (false, false), (true, false)]
-        .into_iter()
-        .find_map(|(may_be_read, has_conflict)| find_holder(may_be_read, has_conflict))
+    find_holder(owner, mode, fields).or_else(|| {
+        let waiters = &lock?.waiters;
+        // That waiter may itself be queued behind the first.
+        let candidates = [waiters.find_conflicting_waiter(owner, mode, fields), waiters.front()];
+        candidates
+            .into_iter()
+            .flatten()
+            .find_map(|waiter| find_holder(&waiter.owner, waiter.mode, &waiter.fields))
+    })
 }
 
 impl LockTable {
@@ -389,7 +398,8 @@ impl LockTable {
     }
 
     /// Waits for the branches that have held `key` for writing since `start_time` or earlier. Takes no lock, so there
-    /// is nothing to release. The guard must outlive the wait. Empty `fields` stand for the whole row.
+    /// is nothing to release. The guard must outlive the wait. Empty `fields` stand for the whole row. Otherwise the wait
+    /// is for one holder of them, and the caller repeats the call until it is granted at once.
     pub fn observe_writers<'a>(
         &'a self,
         key: &'a Key,
@@ -399,7 +409,11 @@ impl LockTable {
     ) -> (Acquisition, Option<ObserverGuard<'a>>) {
         let hash = KeyHash::from_key(key);
         let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
-        match locks.find_lock(hash, key).and_then(|lock| lock.add_observer(owner, fields, start_time)) {
+        let observer = locks.find_lock(hash, key).and_then(|lock| match fields {
+            [] => lock.add_observer(owner, start_time),
+            _ => lock.add_field_observer(owner, fields, start_time),
+        });
+        match observer {
             Some((id, grant, holder)) => {
                 (Acquisition::Queued(grant, holder), Some(ObserverGuard { locks: self, key, id }))
             }
@@ -516,29 +530,32 @@ impl LockTable {
         }
     }
 
-    /// Returns a holder other than `owner` whose lock on `key` blocks a request for `mode`, directly
+    /// Returns a holder other than `owner` whose lock on `key` blocks a request for `mode` and `fields`, directly
     /// or through a queued writer. The one that did so may have finished since the request failed.
-    pub fn find_blocker(&self, key: &Key, owner: &BranchId, mode: LockMode) -> Option<BranchId> {
+    pub fn find_blocker(
+        &self,
+        key: &Key,
+        owner: &BranchId,
+        mode: LockMode,
+        fields: &[Field],
+    ) -> Option<BranchId> {
         let hash = KeyHash::from_key(key);
         let mut bucket = self.lock_bucket(hash);
         let lock = bucket.locks.find_lock(hash, key).map(|lock| &*lock);
         if !mode.is_write() && !lock.is_some_and(KeyLock::has_writer) {
             return None;
         }
-        self.ranges.visit_key(key, true, |ranges| {
-            let waiter = lock.filter(|_| mode.has_fields()).and_then(|lock| lock.waiters.find_waiter(owner));
-            find_other_holder(ranges, key, lock, owner, mode, waiter.map_or(&[], |waiter| &waiter.fields))
-        })
+        self.ranges.visit_key(key, true, |ranges| find_other_holder(ranges, key, lock, owner, mode, fields))
     }
 
-    /// Returns a holder other than `owner` that adds at `offset` of `key`.
-    pub fn find_adding_holder(&self, key: &Key, owner: &BranchId, offset: u32) -> Option<BranchId> {
-        let (hash, field) = (KeyHash::from_key(key), Field::for_read(offset, 1));
+    /// Returns a holder other than `owner` that can change `fields` of `key`. Empty `fields` stand for the whole row.
+    pub fn find_writer(&self, key: &Key, owner: &BranchId, fields: &[Field]) -> Option<BranchId> {
+        let hash = KeyHash::from_key(key);
         let mut bucket = self.lock_bucket(hash);
         bucket
             .locks
             .find_lock(hash, key)?
-            .find_holder(LockMode::FieldRead, &[field], true, |other| other != owner)
+            .find_holder(LockMode::for_read(fields), fields, |other| other != owner)
     }
 
     /// Returns each waiting request's key and owner, in queue order for each key.

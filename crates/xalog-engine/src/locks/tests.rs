@@ -199,12 +199,27 @@ fn writer_is_granted_when_the_last_of_200_000_readers_releases() {
     assert_eq!(grant.try_recv(), Ok(200_000));
 }
 
+/// A comparison of each request with every held field would take minutes.
+#[test]
+fn holders_of_many_distinct_fields_share_a_key() {
+    let (locks, key) = (LockTable::default(), Key::from(&b"sailing"[..]));
+    let is_granted = |index: u32, fields: &[Field]| {
+        let owner = BranchId::from_parts(1, &index.to_be_bytes(), &[]);
+        let acquisition = locks.acquire_fields(&key, &owner, LockMode::Escrow, fields, WaitLimit::NO_WAIT);
+        matches!(acquisition, Acquisition::Granted(_))
+    };
+    assert!((8..200_000).all(|offset| is_granted(offset, &[Field::for_add(0), Field::for_read(offset, 1)])));
+    assert!(!is_granted(0, &[Field::for_add(199_999)]));
+    assert!(!is_granted(1, &[Field::for_read(7, 1)]));
+}
+
 #[test]
 fn reader_is_named_as_a_blocker_only_where_a_writer_is_involved() {
     let (locks, key) = (LockTable::default(), Key::from(&b"slot"[..]));
     let [writer, reader, refused] = [b"w", b"r", b"x"].map(|name| BranchId::from_parts(1, name, &[]));
-    let is_blocker =
-        |expected: Option<&BranchId>, mode| locks.find_blocker(&key, &refused, mode).as_ref() == expected;
+    let is_blocker = |expected: Option<&BranchId>, mode| {
+        locks.find_blocker(&key, &refused, mode, &[]).as_ref() == expected
+    };
     locks.acquire_key(&key, &writer, LockMode::Exclusive, WaitLimit::NO_WAIT);
     locks.acquire_key(&key, &reader, LockMode::Shared, WaitLimit::UNLIMITED);
     assert!(is_blocker(Some(&writer), LockMode::Shared));

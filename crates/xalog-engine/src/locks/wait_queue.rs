@@ -42,6 +42,10 @@ impl Waiter {
         self.held_mode.is_some()
     }
 
+    fn conflicts_with(&self, mode: LockMode, fields: &[Field]) -> bool {
+        !mode.is_compatible_with(self.mode) || have_conflict(fields, &self.fields)
+    }
+
     fn is_deadlocked_with(&self, other: &Self) -> bool {
         let waits_for = |waiter: &Self, holder: &Self| {
             holder.held_mode.is_some_and(|held_mode| !held_mode.is_compatible_with(waiter.mode))
@@ -90,16 +94,19 @@ impl WaitQueue {
     /// False if a grant of `mode` and `fields` would delay no waiter.
     pub fn may_conflict_with(&self, mode: LockMode, fields: &[Field]) -> bool {
         self.waiters.iter().enumerate().any(|(index, waiter)| {
-            !mode.has_fields()
-                || index >= MAX_PASSED_WAITER_COUNT
-                || !mode.is_compatible_with(waiter.mode)
-                || have_conflict(fields, &waiter.fields)
+            !mode.has_fields() || index >= MAX_PASSED_WAITER_COUNT || waiter.conflicts_with(mode, fields)
         })
     }
 
-    /// Searches only the front of a long queue.
-    pub fn find_waiter(&self, owner: &BranchId) -> Option<&Waiter> {
-        self.waiters.iter().take(MAX_WAITER_SEARCH_LENGTH).find(|waiter| waiter.owner == *owner)
+    /// The first waiter ahead of `owner` that conflicts with its request. Searches only the front of a long queue.
+    pub fn find_conflicting_waiter(
+        &self,
+        owner: &BranchId,
+        mode: LockMode,
+        fields: &[Field],
+    ) -> Option<&Waiter> {
+        let front = self.waiters.iter().take(MAX_WAITER_SEARCH_LENGTH);
+        front.take_while(|waiter| waiter.owner != *owner).find(|waiter| waiter.conflicts_with(mode, fields))
     }
 
     pub fn remove_waiter(&mut self, index: usize) -> Waiter {

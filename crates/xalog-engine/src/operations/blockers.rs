@@ -8,7 +8,7 @@ use xalog_proto::{ErrorCode, LockHolder};
 
 use crate::{
     format::{branch_id::BranchId, keys::describe_key},
-    locks::{LockMode, LockTable},
+    locks::{LockMode, LockTable, fields::Field},
     request_error::RequestError,
     state::branches::BranchTable,
     trace::{Blocker, WaitKind, record_conflict, record_lock_wait, start_wait},
@@ -59,9 +59,10 @@ pub struct LockRequest<'a> {
     pub branches: &'a BranchTable,
     pub key: &'a Key,
     pub owner: &'a BranchId,
-    pub mode: LockMode,
-    /// Of an add that has its lock, and waits for the decisions of that field's other adds.
-    pub add_offset: Option<u32>,
+    /// `None` if it is in no queue, and waits only for the writers of `fields`.
+    pub queued_mode: Option<LockMode>,
+    /// Empty for the whole row.
+    pub fields: &'a [Field],
 }
 
 impl LockRequest<'_> {
@@ -99,9 +100,9 @@ impl LockRequest<'_> {
 
     /// Returns `None` while `current` is the blocker, and if the lock has just become available.
     fn find_next_blocker(self, current: &Blocker) -> Option<Blocker> {
-        let holder = match self.add_offset {
-            Some(offset) => self.locks.find_adding_holder(self.key, self.owner, offset),
-            None => self.locks.find_blocker(self.key, self.owner, self.mode),
+        let holder = match self.queued_mode {
+            Some(mode) => self.locks.find_blocker(self.key, self.owner, mode, self.fields),
+            None => self.locks.find_writer(self.key, self.owner, self.fields),
         };
         let holder = holder.filter(|holder| *holder != current.id)?;
         Some(Blocker::from_holder(self.branches, self.key, holder))

@@ -13,7 +13,7 @@ use crate::{
         escrow::{CommittedRow, Reservation, ReserveError, ReservedAdd, SharedRow},
         fields::Field,
     },
-    operations::{OperationExecutor, blockers::LockRequest},
+    operations::OperationExecutor,
     request_error::RequestError,
     state::{values::parse_counter, workspace::EscrowHold},
     tuning::MAX_MERGED_WRITE_BYTES,
@@ -124,6 +124,8 @@ impl OperationExecutor<'_> {
         field_index: Option<usize>,
         add: ReservedAdd,
     ) -> Result<(), RequestError> {
+        // Only the other adds at this offset conflict with a read of it.
+        let fields = [Field::for_read(add.offset, 1)];
         loop {
             let (release, holder) = {
                 let mut workspace = self.lock_workspace()?;
@@ -144,7 +146,7 @@ impl OperationExecutor<'_> {
                     Err(ReserveError::Undecided) => {
                         let is_unlimited = self.get_wait_limit().max_exclusive_count == usize::MAX;
                         // A holder releases its reservation before its lock, so it is found while the row is locked.
-                        let holder = self.node.locks.find_adding_holder(key, self.owner, add.offset);
+                        let holder = self.node.locks.find_writer(key, self.owner, &fields);
                         let release =
                             self.may_wait().then(|| row.subscribe_to_release(add.offset, is_unlimited));
                         (release.flatten(), holder.expect("another holder has a reservation"))
@@ -155,10 +157,7 @@ impl OperationExecutor<'_> {
                 return Err(self.refuse_lock_conflict(self.create_blocker(key, holder), LockMode::Escrow));
             };
             self.node.counters.add_escrow_wait();
-            let request = LockRequest {
-                add_offset: Some(add.offset),
-                ..self.create_lock_request(key, LockMode::Escrow)
-            };
+            let request = self.create_lock_request(key, None, &fields);
             if let Err(blocker) = request.trace_wait(holder, self.wait_for_holders(key, false, release)).await
             {
                 drop(self.lock_workspace()?);

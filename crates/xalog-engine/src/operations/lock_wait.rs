@@ -42,9 +42,10 @@ impl<'a> OperationExecutor<'a> {
         &mut self,
         key: &Key,
         mode: LockMode,
+        fields: &[Field],
         acquisition: Acquisition,
     ) -> Result<(), RequestError> {
-        let blocker = self.try_wait_for_lock(key, mode, acquisition).await?;
+        let blocker = self.try_wait_for_lock(key, mode, fields, acquisition).await?;
         blocker.map_or(Ok(()), |blocker| Err(self.refuse_lock_conflict(blocker, mode)))
     }
 
@@ -75,11 +76,15 @@ impl<'a> OperationExecutor<'a> {
         fields: &[Field],
         start_time: Instant,
     ) -> Result<Option<Blocker>, RequestError> {
-        let (acquisition, _guard) = self.node.locks.observe_writers(key, self.owner, fields, start_time);
-        self.is_observing = true;
-        let result = self.try_wait_for_lock(key, LockMode::Shared, acquisition).await;
-        self.is_observing = false;
-        result
+        loop {
+            let (acquisition, guard) = self.node.locks.observe_writers(key, self.owner, fields, start_time);
+            self.is_observing = true;
+            let result = self.try_wait_for_lock(key, LockMode::Shared, fields, acquisition).await;
+            self.is_observing = false;
+            if fields.is_empty() || guard.is_none() || !matches!(result, Ok(None)) {
+                return result;
+            }
+        }
     }
 
     /// Returns the blocker if `acquisition` is not granted in time.
@@ -87,13 +92,14 @@ impl<'a> OperationExecutor<'a> {
         &mut self,
         key: &Key,
         mode: LockMode,
+        fields: &[Field],
         acquisition: Acquisition,
     ) -> Result<Option<Blocker>, RequestError> {
         let result = match acquisition {
             Acquisition::Granted(release_sequence) => Ok(release_sequence),
             Acquisition::Queued(grant, holder) if self.may_wait() => {
                 self.release_scan_memory()?;
-                let request = self.create_lock_request(key, mode);
+                let request = self.create_lock_request(key, (!self.is_observing).then_some(mode), fields);
                 Box::pin(request.trace_wait(holder, self.wait_for_grant(key, mode, grant))).await
             }
             Acquisition::Queued(_, holder) | Acquisition::Refused(holder) => {
@@ -110,12 +116,17 @@ impl<'a> OperationExecutor<'a> {
         Ok(result.err())
     }
 
-    pub fn create_lock_request<'key>(&self, key: &'key Key, mode: LockMode) -> LockRequest<'key>
+    pub fn create_lock_request<'key>(
+        &self,
+        key: &'key Key,
+        queued_mode: Option<LockMode>,
+        fields: &'key [Field],
+    ) -> LockRequest<'key>
     where
         'a: 'key,
     {
         let Node { locks, state, .. } = &**self.node;
-        LockRequest { locks, branches: &state.branches, key, owner: self.owner, mode, add_offset: None }
+        LockRequest { locks, branches: &state.branches, key, owner: self.owner, queued_mode, fields }
     }
 
     pub fn create_blocker(&self, key: &Key, holder: BranchId) -> Blocker {

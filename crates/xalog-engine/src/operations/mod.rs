@@ -472,11 +472,11 @@ impl<'a> OperationExecutor<'a> {
         fields: &[Field],
     ) -> Result<(Key, LockMode), RequestError> {
         let key = self.check_key(user_key)?;
+        let mut new_fields = Vec::new();
         let (acquisition, held_mode) = {
             let mut workspace = self.lock_workspace()?;
             let held_mode = workspace.keys.get(&key).map(|state| state.mode);
             mode = held_mode.map_or(mode, |held_mode| held_mode.combine_with(mode));
-            let mut new_fields = Vec::new();
             if mode.has_fields() {
                 let held_fields = workspace.field_locks.get(&key).map_or(&[][..], Vec::as_slice);
                 new_fields.extend(fields.iter().filter(|field| !held_fields.contains(field)));
@@ -504,7 +504,7 @@ impl<'a> OperationExecutor<'a> {
                 held_mode,
             )
         };
-        self.wait_for_lock(&key, mode, acquisition).await?;
+        self.wait_for_lock(&key, mode, &new_fields, acquisition).await?;
         if held_mode.is_some_and(LockMode::has_fields) && !mode.has_fields() {
             self.convert_field_locks(&key)?;
         }

@@ -134,7 +134,7 @@ impl OperationExecutor<'_> {
                     }
                 }
             };
-            self.wait_for_lock(&key, LockMode::Shared, acquisition).await?;
+            self.wait_for_lock(&key, LockMode::Shared, &[], acquisition).await?;
         }
     }
 }

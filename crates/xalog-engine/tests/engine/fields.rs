@@ -8,8 +8,8 @@ use xalog_platform::simulated_disk::{Fault, IoKind};
 use xalog_proto::{
     BranchState, ByteRange,
     Completion::{Commit, Prepare, Unspecified},
-    ErrorCode::{ConditionFailed, DataCorrupted, InvalidArgument, InvalidState, LockConflict},
-    FieldAdd, FieldCheck, Get, Operation, field_operation,
+    ErrorCode::{ConditionFailed, DataCorrupted, InvalidArgument, InvalidState, LockConflict, Unavailable},
+    FieldAdd, FieldCheck, Get, Operation, ReadRequest, Request, Response, field_operation,
     operation::Kind,
 };
 
@@ -330,6 +330,19 @@ async fn a_commit_after_a_restart_repeats_a_failed_read_of_its_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_branch_stays_in_doubt_while_every_read_of_its_row_fails() {
+    let node = restart_with_holders(&["holder"]).await;
+    node.disk.set_cache_miss_probability(1.0);
+    (0..100).for_each(|_| node.disk.schedule_fault(Fault::fail_next(IoKind::Read, "head-000000000000")));
+    let error = node.commit("holder").await.unwrap_err();
+    assert_eq!((error.code(), error.retryable), (Unavailable, true));
+    assert!(error.message.contains("sailing"), "{}", error.message);
+    node.disk.cancel_faults();
+    node.commit("holder").await.unwrap();
+    assert_row(&node, 95, 1000).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn holders_of_a_damaged_row_commit_and_the_row_stays_damaged_until_it_is_written() {
     let names = ["first", "second", "third"];
     let mut node = restart_with_holders(&names).await;
@@ -358,6 +371,64 @@ async fn an_add_that_waits_for_its_bound_names_a_holder_of_its_own_field() {
     node.start("slots", book_slots(6), Prepare).await.unwrap();
     let error = node.start_waiting("waiter", book_slots(5), Commit, 100).await.unwrap_err();
     assert_eq!((error.code(), error.blocking_xid), (LockConflict, to_xid("slots")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_without_a_lock_waits_for_each_earlier_add_to_its_fields_and_for_no_other() {
+    let unlocked_options =
+        [Get { read_committed: true, ..Get::default() }, Get { last_committed: true, ..Get::default() }];
+    for options in unlocked_options {
+        let node = create_sailing(10).await;
+        node.start("in doubt", vec![update("sailing", [add_field(WEIGHT, -1)])], Prepare).await.unwrap();
+        for name in ["first", "second", "third"] {
+            node.start(name, book_slots(1), Prepare).await.unwrap();
+        }
+        let operations = vec![build_ranged_get(&[(SLOTS, 8)], options)];
+        let (request, client) =
+            (Request::Read(ReadRequest { operations, lock_timeout_ms: None }), "test".into());
+        let (result, ()) = tokio::join!(node.engine.handle_durably(request, &client), async {
+            for name in ["third", "first", "second"] {
+                sleep(Duration::from_millis(5)).await;
+                node.start(&format!("after {name}"), book_slots(1), Prepare).await.unwrap();
+                node.commit(name).await.unwrap();
+            }
+        });
+        let Ok(Response::Read(mut response)) = result else { panic!("the read has failed") };
+        let result = response.results.remove(0);
+        assert_eq!((result.value, result.has_undecided_write), (Some(encode_fields(&[7])), false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_conflict_names_a_holder_of_the_requested_bytes() {
+    let node = create_sailing(10).await;
+    node.start("weight", vec![update("sailing", [add_field(WEIGHT, -1)])], Prepare).await.unwrap();
+    node.start("slots", book_slots(1), Prepare).await.unwrap();
+    let unlocked_get = build_ranged_get(&[(SLOTS, 8)], Get { read_committed: true, ..Get::default() });
+    // More than the lock table searches for a waiter.
+    let operations = [vec![unlocked_get], vec![get_field(SLOTS); 100]].concat();
+    for timeout_ms in [0, 100] {
+        let run_request = async |(index, operation): (usize, &Operation)| {
+            let name = format!("{index} {timeout_ms}");
+            let error =
+                node.start_waiting(&name, vec![operation.clone()], Commit, timeout_ms).await.unwrap_err();
+            assert_eq!((error.code(), error.blocking_xid), (LockConflict, to_xid("slots")), "{name}");
+        };
+        futures::future::join_all(operations.iter().enumerate().map(run_request)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_behind_a_waiter_names_the_holder_that_blocks_that_waiter() {
+    let node = create_sailing(10).await;
+    node.start("weight", vec![update("sailing", [add_field(WEIGHT, -1)])], Prepare).await.unwrap();
+    node.start("slots", book_slots(1), Prepare).await.unwrap();
+    let (_, result) =
+        tokio::join!(node.start_waiting("reader", vec![get_field(SLOTS)], Commit, 100), async {
+            sleep(Duration::from_millis(5)).await;
+            node.start("booking", book_slots(1), Commit).await
+        });
+    assert_eq!(result.unwrap_err().blocking_xid, to_xid("slots"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,8 +96,7 @@ pub fn check_refusals(
     }
 }
 
-/// The node names any holder of the row if the conflicting one has finished since the refusal, or if the request
-/// was queued behind other waiters.
+/// Behind other waiters of the row, a request may wait for a holder with which it could share it.
 fn can_block_fields(
     history: &History,
     branches: &Branches,
@@ -112,16 +111,9 @@ fn can_block_fields(
             FieldLocks::collect_locks(key, operations.filter_map(|operation| operation.kind.as_ref()))
         }
     };
-    let may_conflict = |other: &Branch| {
-        other.node == refused.node
-            && Some(other.xid) != refused.request.get_xid()
-            && refused_locks.may_conflict(&FieldLocks::collect_locks(key, other.list_operations()))
-            && can_hold_locks(history, other, refused)
-    };
     holder.list_operations().any(|held| covers_key(held, key))
-        && (may_conflict(holder)
-            || list_waiting_operations(history, refused).any(|waiting| covers_key(waiting, key))
-            || branches.all.iter().any(may_conflict))
+        && (refused_locks.may_conflict(&FieldLocks::collect_locks(key, holder.list_operations()))
+            || list_waiting_operations(history, refused).any(|waiting| covers_key(waiting, key)))
 }
 
 fn can_hold_locks(history: &History, holder: &Branch, refused: &Exchange) -> bool {

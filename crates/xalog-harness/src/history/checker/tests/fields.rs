@@ -136,22 +136,6 @@ fn holder_must_not_block_other_fields() {
     check_refusal(vec![update("r", [check_tariff(7)])], &[SpuriousLockConflict]);
 }
 
-#[test]
-fn any_holder_may_be_named_while_another_one_conflicts() {
-    for (is_decided, expected) in [(false, &[][..]), (true, &[SpuriousLockConflict])] {
-        let mut script = start_with_booking();
-        script.prepare("y", vec![update("r", [add_to(REVENUE, 1)])]);
-        if is_decided {
-            script.commit("y");
-        }
-        let request =
-            ReadRequest { operations: vec![get_ranges("r", [(REVENUE, 8)])], lock_timeout_ms: None };
-        let error = create_error(ErrorCode::LockConflict, BranchState::Unspecified);
-        let response = Response::Error(Error { blocking_xid: create_xid("x"), ..error });
-        script.call(Request::Read(request), response).expect(expected);
-    }
-}
-
 /// Each transaction checks a field on one node, releases it with a read-only vote, and adds on the other node.
 #[test]
 fn write_skew_on_fields_is_a_cycle() {

@@ -94,7 +94,9 @@ impl Node {
         entry: Entry,
     ) -> Result<Option<Vec<u8>>, RequestError> {
         let mut cause = String::new();
-        for attempt in 0..RESTORED_ROW_READ_COUNT {
+        // A member's read is repeated after its repair, which takes seconds if another member is silent.
+        let read_count = if self.log.get_replicator().is_some() { 1 } else { RESTORED_ROW_READ_COUNT };
+        for attempt in 0..read_count {
             if attempt > 0 {
                 sleep(RESTORED_ROW_RETRY_INTERVAL).await;
             }

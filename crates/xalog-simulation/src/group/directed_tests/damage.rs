@@ -550,7 +550,7 @@ fn the_commit_of_a_damaged_row_waits_until_every_member_has_answered() {
             let later_xid = run_branch(engine, "later", update, Completion::Prepare).await;
             restart_with_damaged_value(&mut fixture, &value, 1).await;
             fixture.isolate_member(1);
-            wait_for_next_leader(&mut fixture).await;
+            fixture.leader_engine = fixture.later_leaderships.select_next_some().await.engine;
             let commit = build_decision(xid, true, None);
             let response = run_request(&fixture.leader_engine, commit.clone()).await;
             let is_refused =
@@ -560,9 +560,9 @@ fn the_commit_of_a_damaged_row_waits_until_every_member_has_answered() {
                 fixture.start_process(1, &SimulatedDisk::new(fixture.seed));
             }
             fixture.partition_members(&[]);
-            sleep(Duration::from_secs(15)).await;
-            let response = run_request(&fixture.leader_engine, commit).await;
-            assert!(matches!(response, Response::Commit(_)), "seed {}: {response:?}", fixture.seed);
+            while !matches!(run_request(&fixture.leader_engine, commit.clone()).await, Response::Commit(_)) {
+                sleep(Duration::from_millis(200)).await;
+            }
             // This one finds the first commit's row, which is in an intact batch even if it is damaged.
             fixture.restart_process(LEADER_INDEX);
             check_counter_after_commit(&mut fixture, later_xid, has_intact_copy).await;

@@ -55,7 +55,7 @@ class DisklessTest extends FleetProcessFixture {
         assertEquals(voteCount, proxies.get(0).listRequests(RequestProxy::isVote).size());
 
         proxies.forEach(proxy -> proxy.disconnectAtVote(Fault.LOSE_REQUEST));
-        assertEquals("HeuristicMixedException attempts=1 status=-1", runCommand(jvm, "increment"));
+        assertEquals("HeuristicMixedException attempts=1 status=-1", runCommand(jvm, "increment lock"));
         proxies.forEach(RequestProxy::endFaults);
         assertEquals(COMMITTED, runCommand(jvm, "increment"));
         assertFinalCount(2);

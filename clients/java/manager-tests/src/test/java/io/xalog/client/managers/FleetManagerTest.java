@@ -88,7 +88,7 @@ class FleetManagerTest extends FleetProcessFixture {
         proxies.get(0).disconnectAtVote(Fault.LOSE_RESPONSE);
         proxies.get(1).disconnectAtVote(hasEveryVote ? Fault.LOSE_RESPONSE : Fault.LOSE_REQUEST);
         assertEquals("HeuristicMixedException attempts=1 status=" + Status.STATUS_UNKNOWN,
-                runCommand(jvm, "record-status increment"));
+                runCommand(jvm, "record-status increment lock"));
         if (hasEveryVote) {
             startOtherFleet();
             assertFinalCount(2);

@@ -215,6 +215,8 @@ final class FleetProcess {
                 enlistResource(session.getXAResource());
                 session.getSession(fleet.getClients().get(0)).increment(KEY, 1);
             }
+            // Without a lock, a store that has been slow votes first, and after its failure no other is asked.
+            case "lock" -> clients.forEach(client -> session.getSession(client).get("other".getBytes(UTF_8)));
             case "read-separately" -> {
                 XalogSession reader = clients.get(0).createSession();
                 enlistResource(reader.getXAResource());

@@ -112,6 +112,10 @@ public class FleetCoordinator {
         releaser.startRound(true).completeOnTimeout(null, LAST_RELEASE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     @Override
     public String toString() {
         return "XalogFleet[" + stores.size() + " stores]";

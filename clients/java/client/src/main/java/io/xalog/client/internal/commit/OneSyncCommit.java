@@ -198,6 +198,8 @@ public final class OneSyncCommit {
         CompletableFuture<Boolean> isSplit = CompletableFuture.completedFuture(false);
         // Such votes leave time for an operator's rollback, so the caller waits for the commits too.
         boolean hasSlowVotes = fleet.getNanoTime() - startNanos >= OperatorDelay.YOUNG_VOTE_NANOS;
+        // A fleet that is closing waits for them as well.
+        boolean defersResponse = isCommit && !hasSlowVotes && !fleet.isClosed();
         for (Branch branch : branches) {
             if (report == Outcome.ROLLED_BACK) {
                 branch.recordRollbackDecision();
@@ -205,7 +207,7 @@ public final class OneSyncCommit {
             boolean isFinished = branch.isReadOnly() || branch.getReportedState() == BranchState.BRANCH_STATE_COMMITTED;
             if (isCommit ? !isFinished : branch.mayHoldLocks()) {
                 CompletableFuture<MultiplexResponse> response = branch.getStore().getStub()
-                        .deliverDecision(isCommit && !hasSlowVotes ? deferResponse(decision) : decision);
+                        .deliverDecision(defersResponse ? deferResponse(decision) : decision);
                 CompletableFuture<Boolean> isAcknowledged = response.thenApply(this::checkResponse);
                 if (isCommit) {
                     mayRelease = mayRelease.thenCombine(isAcknowledged, Boolean::logicalAnd);

@@ -484,6 +484,28 @@ class OneSyncCommitTest extends FleetFixture {
     }
 
     @Test
+    void commitDuringCloseDefersNoResponse() throws Exception {
+        useFleet(LONG_TIMEOUT);
+        runWork(xid, FleetFixture::putOnBoth);
+        proxies.get(1).setFault(RequestProxy::isVote, Fault.DELAY_RESPONSE);
+        Future<?> commit = runInBackground(() -> {
+            resource.commit(xid, true);
+            return null;
+        });
+        waitForVote(1);
+        Future<?> closure = runInBackground(() -> {
+            fleet.close();
+            return null;
+        });
+        waitUntil("the fleet is closing", getCoordinator(fleet)::isClosed);
+        proxies.get(1).endFaults();
+        commit.get();
+        closure.get();
+        assertEquals(List.of(), proxies.get(1).listRequests(request -> request.getCommit().getDefersResponse()));
+        assertFinalValue(VALUE);
+    }
+
+    @Test
     void closeWaitsForTheRollbackOfAVote() throws Exception {
         useFleet(LONG_TIMEOUT);
         stopScans();

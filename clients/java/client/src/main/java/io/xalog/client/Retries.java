@@ -41,9 +41,10 @@ public final class Retries {
     }
 
     /**
-     * States that this JVM serves requests on a pool of threadCount threads. At most half of them then wait to retry
-     * after a lock conflict. Beyond that, the work with the latest turn fails at once, so that a key with more writers
-     * than it can serve delays no other work. Without this call all work waits until its timeout, as a batch job needs.
+     * States that this JVM serves requests on a pool of threadCount threads. Once retries after lock conflicts have
+     * had a backlog for 15 s, at most half of the threads wait for them. Beyond that, the work with the latest turn
+     * fails at once, so that a key with more writers than it can serve delays no other work. Without this call all work
+     * waits until its timeout, as a batch job needs.
      */
     public static void setRequestThreads(int threadCount) {
         setRequestThreads(threadCount, () -> true);
@@ -51,7 +52,11 @@ public final class Retries {
 
     /** Like {@link #setRequestThreads(int)}, where isRequestThread tells whether the calling thread is of that pool. */
     public static void setRequestThreads(int threadCount, BooleanSupplier isRequestThread) {
-        requestThreads = new RequestThreads(threadCount, isRequestThread);
+        setRequestThreads(new RequestThreads(threadCount, isRequestThread, System::nanoTime));
+    }
+
+    static void setRequestThreads(RequestThreads threads) {
+        requestThreads = threads;
     }
 
     /**

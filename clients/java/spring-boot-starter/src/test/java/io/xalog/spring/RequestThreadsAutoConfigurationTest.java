@@ -9,6 +9,7 @@ import io.xalog.client.internal.Failures;
 import io.xalog.testing.Polling;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
+import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,10 +40,15 @@ class RequestThreadsAutoConfigurationTest {
         });
     }
 
+    /** The request counts as having waited for a minute. */
     private static Thread startWaitingRequest() throws Exception {
         Thread thread = new Thread(() -> assertThrows(RuntimeException.class, () -> runWork(true, 200_000)));
         thread.start();
         Polling.waitUntil("the request waits", () -> thread.getState() == Thread.State.TIMED_WAITING);
+        Field threadsField = Retries.class.getDeclaredField("requestThreads");
+        Field backlogField = threadsField.getType().getDeclaredField("backlogNanos");
+        Field.setAccessible(new Field[] {threadsField, backlogField}, true);
+        backlogField.setLong(threadsField.get(null), Duration.ofMinutes(1).toNanos());
         return thread;
     }
 

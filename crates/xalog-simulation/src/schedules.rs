@@ -47,6 +47,13 @@ impl World {
         }
     }
 
+    /// [`Self::verify_recovery_and_rebuild`] and `xalog verify`, for a disk without injected damage.
+    pub fn verify_intact_store(&mut self) -> Result<()> {
+        self.verify_recovery_and_rebuild()?;
+        self.coverage.add_count("process", "indexes verified offline", verify_offline(&self.disk)?.into());
+        Ok(())
+    }
+
     /// Restarts a copy of the disk, and checks its whole state. Then does the same for a copy of the
     /// recovered disk that has only its log left, which must give exactly the same state.
     pub fn verify_recovery_and_rebuild(&mut self) -> Result<()> {
@@ -118,10 +125,8 @@ impl World {
         self.create_store_with_crash()?;
         for index in 0..RANDOM_PROCESS_COUNT {
             self.run_random_process()
-                .and_then(|()| self.verify_recovery_and_rebuild())
+                .and_then(|()| self.verify_intact_store())
                 .with_context(|| format!("process {index}"))?;
-            let has_index = verify_offline(&self.disk).with_context(|| format!("process {index}"))?;
-            self.coverage.add_count("process", "indexes verified offline", has_index.into());
             if index % INDEX_DAMAGE_INTERVAL == INDEX_DAMAGE_INTERVAL - 1 {
                 let mut damaged = self.fork(self.random.clone().random());
                 damaged
@@ -163,7 +168,7 @@ impl World {
                     world.run_plan(&Plan { fault: Some(fault), ..Plan::default() })?;
                     world.choose_power_loss();
                 }
-                world.verify_recovery_and_rebuild()?;
+                world.verify_intact_store()?;
                 self.coverage.merge_counts(&world.coverage);
                 Ok(has_fault_occurred)
             };

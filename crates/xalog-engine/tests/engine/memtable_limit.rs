@@ -84,6 +84,8 @@ async fn deletes_on_a_full_volume_wait_for_a_stalled_checkpoint() {
         }
     };
     assert_eq!(refusal.code(), ErrorCode::Overloaded);
+    let memtable_bytes = node.engine.get_status().index.memtable_bytes;
+    assert!(memtable_bytes > 2 * CHECKPOINT_MEMTABLE_BYTES, "refused with only {memtable_bytes} bytes");
 
     hold.release();
     delete_rows(index).await.unwrap();

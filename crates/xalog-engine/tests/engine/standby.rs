@@ -278,6 +278,21 @@ async fn a_promoted_standby_equals_a_recovery() {
     assert!(cleaned_segment_count > 100 && partial_count > 2, "{cleaned_segment_count}, {partial_count}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_stages_a_checkpoint_with_an_unreplayed_log_equals_a_recovery() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let mut pair = Pair::create(seed, get_small_options()).await;
+        pair.run_random_work(300 + 20 * seed as usize).await;
+        let pin = pair.stage_checkpoint().await;
+        if seed % 2 == 0 {
+            pair.install_checkpoint(&pin);
+        }
+        drop(pin);
+        pair.compare_promotion_with_recovery().await;
+    }
+}
+
 /// Returns a pair whose follower has only the empty store's checkpoint, and a tail of many segments.
 async fn create_pair_with_long_tail(options: EngineOptions) -> Pair {
     let mut pair = Pair::create(1, options).await;

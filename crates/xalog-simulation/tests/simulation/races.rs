@@ -160,13 +160,13 @@ fn run_race(
         process.check_rows(workload).await
     })?;
     world.disk.lose_power();
-    world.verify_recovery_and_rebuild()?;
+    world.verify_intact_store()?;
     // What the race left behind must also survive the next pass.
     world.run_process(async |process, _| {
         script.fill_segment(process).await?;
         script.clean_log(process).await
     })?;
-    world.verify_recovery_and_rebuild()
+    world.verify_intact_store()
 }
 
 const DECISIONS: [Racer; 6] = [
@@ -221,7 +221,7 @@ fn a_delete_that_is_committed_during_a_pass_is_not_copied_with_an_earlier_versio
         let versions = contents.copied_tombstones.iter().filter(|(key, _)| key[1..] == *b"d");
         assert_eq!(versions.map(|(_, version)| *version).collect::<Vec<_>>(), [commit_sequence.unwrap()]);
         world.disk.lose_power();
-        world.verify_recovery_and_rebuild().unwrap();
+        world.verify_intact_store().unwrap();
     }
 }
 
@@ -271,7 +271,7 @@ fn request_is_right_when_its_segment_is_cleaned_and_recycled_between_its_steps()
         result.unwrap();
         assert_eq!(LogContents::read_from(&world.disk).unwrap().relocated_prepares.len(), 1);
         world.disk.lose_power();
-        world.verify_recovery_and_rebuild().unwrap();
+        world.verify_intact_store().unwrap();
     }
 }
 

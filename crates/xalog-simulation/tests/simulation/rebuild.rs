@@ -47,7 +47,7 @@ fn rebuild_after_heavy_cleaning_revives_no_row_or_branch() {
         assert_eq!(contents.relocated_prepares.len(), 6, "only the in-doubt prepare records remain");
         assert!(contents.keys_with_tombstone.len() <= 1, "only the last round's tombstone may remain");
         assert_eq!(contents.decided_branches.len(), 7, "only the outcomes that were not released remain");
-        world.verify_recovery_and_rebuild().unwrap();
+        world.verify_intact_store().unwrap();
     }
 }
 
@@ -64,7 +64,7 @@ fn rebuild_survives_a_power_loss_at_each_of_its_operations() {
         });
         let has_crashed = result.unwrap().is_err();
         world.disk.lose_power();
-        world.verify_recovery_and_rebuild().unwrap();
+        world.verify_intact_store().unwrap();
         if !has_crashed {
             assert!(skip_count > 10);
             break;

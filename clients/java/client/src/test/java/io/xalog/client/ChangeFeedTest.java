@@ -107,7 +107,7 @@ class ChangeFeedTest extends NodeFixture {
                     return null;
                 });
             }
-            group.waitForLeader().cleanLog();
+            group.cleanLog();
             try {
                 client.subscribe(position, KEY).close();
                 return false;
@@ -196,7 +196,7 @@ class ChangeFeedTest extends NodeFixture {
             for (int index = 0; index < 16; index++) {
                 commitPutWithRetries(KEY, 1 << 20);
             }
-            group.waitForLeader().cleanLog();
+            group.cleanLog();
             try (ChangeFeed feed = client.subscribe(position, new byte[0])) {
                 int readCount = 0;
                 while (feed.readCommits().isEmpty()) {

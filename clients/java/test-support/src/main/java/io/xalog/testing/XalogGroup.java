@@ -103,6 +103,20 @@ public final class XalogGroup implements AutoCloseable {
         return members.get(waitForLeaderIndex());
     }
 
+    /** Repeats XalogNode.cleanLog if a handover interrupts it, which a busy machine causes. */
+    public int cleanLog() throws Exception {
+        while (true) {
+            XalogNode leader = waitForLeader();
+            try {
+                return leader.cleanLog();
+            } catch (IOException failure) {
+                if (waitForLeader() == leader) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
     public String findFollowerAddress() throws Exception {
         return addresses.get((waitForLeaderIndex() + 1) % MEMBER_COUNT);
     }
@@ -110,7 +124,7 @@ public final class XalogGroup implements AutoCloseable {
     /** Also waits until both followers count. */
     private int waitForLeaderIndex() throws Exception {
         List<String> lines = new ArrayList<>();
-        waitUntil("both followers count", () -> {
+        Callable<Boolean> isComplete = () -> {
             lines.clear();
             try {
                 lines.addAll(runCommand("members").lines().toList());
@@ -119,7 +133,12 @@ public final class XalogGroup implements AutoCloseable {
             }
             return lines.stream().filter(line -> line.contains("counting")).count() == MEMBER_COUNT - 1
                     && lines.stream().anyMatch(line -> line.contains("leading"));
-        });
+        };
+        try {
+            waitUntil("both followers count", isComplete);
+        } catch (AssertionError timeout) {
+            throw new AssertionError("the members are " + lines + ", and their logs in " + directory, timeout);
+        }
         lines.removeIf(line -> !line.contains("leading"));
         return addresses.indexOf(lines.get(0).split(" ")[0]);
     }

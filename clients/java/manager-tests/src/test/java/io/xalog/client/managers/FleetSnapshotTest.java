@@ -87,7 +87,7 @@ class FleetSnapshotTest extends NodeFixture {
         for (int index = 0; index < FAULT_COUNT; index++) {
             waitForProgress();
             for (XalogGroup group : groups) {
-                cleanedSegmentCount += group.waitForLeader().cleanLog();
+                cleanedSegmentCount += group.cleanLog();
             }
             if (index % 3 == 0) {
                 jvm.close();

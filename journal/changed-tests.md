@@ -318,3 +318,8 @@ A model that wrote none of them read each change to an existing test, checker or
 ## Weaker after a change of the upload timeout
 
 [A shorter first timeout](bugs/lost-responses-stop-rounds.md) makes a slow link lose its first attempts. By a second model's reading, `concurrent_uploads_complete_on_a_slow_link` is weaker, since it allows five failed attempts instead of none, and so is `the_timeout_follows_a_link_that_becomes_faster_or_slower`, with three instead of one. `an_upload_without_a_response_times_out` is stricter.
+
+## Races that a loaded run of CI showed
+
+- `commit_that_a_process_with_a_copy_of_the_log_has_rolled_back_is_not_reported_as_complete` failed 21 of 1,200 runs. A trace showed that the owner had reconnected before the node saw the copy's stream end, so the node revoked the owner again, and the commit's outcome stayed unknown. That answer is right. The test now restarts the nodes instead of closing the connections, and has the same assertions.
+- `FleetSnapshotTest` failed 4 of 18 runs beside other work, because `xalog clean` lost its node. In the two logs that were read, the leader had handed over for lack of CPU time. The tests now repeat the command on a new leader. One more run waited in vain for both followers to count, at a load of 280. Its logs were deleted, and the cause is unknown. A failed Java test now keeps its directory.

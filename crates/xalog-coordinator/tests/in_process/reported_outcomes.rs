@@ -147,7 +147,7 @@ async fn read_committed_get_runs_after_the_lock_that_precedes_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commit_that_a_process_with_a_copy_of_the_log_has_rolled_back_is_not_reported_as_complete() {
-    let cluster = Cluster::start(2).await;
+    let mut cluster = Cluster::start(2).await;
     let owner = cluster.open_coordinator().await;
     let prepared = prepare_puts(&owner, 0..2, "k").await;
     let directory = cluster.get_path("copy");
@@ -157,8 +157,13 @@ async fn commit_that_a_process_with_a_copy_of_the_log_has_rolled_back_is_not_rep
     for node in &cluster.nodes {
         node.wait_for_release(&prepared.get_xid()).await;
     }
+    copy.close().await;
     drop(copy);
-    cluster.nodes.iter().for_each(|node| node.proxy.set_flow(Flow::Closed));
+    // A node revokes each stream that the owner opens before the node has seen the end of the copy's.
+    for node in &mut cluster.nodes {
+        node.stop().await;
+        node.start().await;
+    }
     assert_eq!(owner.recover(TIMEOUT).await.conflicts, []);
 
     let result = prepared.commit().await;

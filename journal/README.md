@@ -114,6 +114,7 @@ An option marked † was rejected by argument, and not built.
 | [Overload from many processes](congestion.md) | The node signals congestion, and each client limits its concurrency | Shedding in the node |
 | [The main job at full size](full-size.md) | 40 groups hold 30,000 bookings/s at 1.4 times the limit's latency, and saturate on exclusive rows | |
 | [One benchmark for the main job](fleet-benchmark.md) | A network namespace for each zone, and steps that share only files | netem†; a TCP proxy† |
+| [The main job with 1 ms between zones](zones-on-one-machine.md) | Field updates at Zipf 0.99 keep 85% of the uniform rate; one machine then waits for its disk | |
 | [Saturated rows](saturated-rows.md) | After a backlog of 15 s, half of a server's threads may wait for a turn, and a key with a backlog is no congestion | That limit from the first conflict on; permits that pause in a key queue; a shorter backlog in the node† |
 | [Isolating an overload](overload-isolation.md) | A retry queues as if it had begun 1 s later | Oldest first; strict priority |
 | [Recovery from a burst](burst-recovery.md) | A silent store's branch runs first | Other weights of congestion; a fixed limit |

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,25 @@ class ExpiryTest {
                 records.streamRows(table).filter(row -> row.getValue().isConfirmed()).count());
         assertEquals(300 - confirmedCount.get(),
                 records.readFields(1, RETURNED_COUNT).orElseThrow().getValue(RETURNED_COUNT));
+    }
+
+    @Test
+    void callbackThatChecksNothingSkipsARowThatHasChangedSinceTheScan() {
+        AtomicReference<Runnable> confirmHold = new AtomicReference<>();
+        AtomicReference<Table<Hold>> table = new AtomicReference<>();
+        table.set(Table.newBuilder("unchecked", Hold.class, "id").setExpiry("expiry", (transaction, row) -> {
+            callInParallel(1, threadIndex -> {
+                confirmHold.getAndSet(() -> { }).run();
+                return null;
+            });
+            transaction.modifyRow(table.get(), 0, old -> new Hold(0, null, old.isConfirmed()));
+        }).build());
+        Records records = createRecords(table.get());
+        Row<Hold> hold = insertDueHolds(records, table.get(), 1).get(0);
+        Hold confirmed = new Hold(0, Instant.EPOCH, true);
+        confirmHold.set(() -> records.callTransaction(transaction -> transaction.replaceRow(hold, confirmed)));
+        sweepAllShards(createSweeper(table.get()));
+        assertEquals(confirmed, records.findRow(table.get(), 0).orElseThrow().getValue());
     }
 
     @Test

@@ -11,7 +11,13 @@ import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.transaction.support.TransactionTemplate;
 
 /** Begins transactions through Spring, so that its JDBC and JPA support, and the starter's checks, apply. */
-record SpringTransactionSource(XalogNodes nodes, JtaTransactionManager manager) implements TransactionSource {
+record SpringTransactionSource(XalogNodes nodes, TransactionSource jtaSource, TransactionTemplate template)
+        implements TransactionSource {
+    SpringTransactionSource(XalogNodes nodes, JtaTransactionManager manager) {
+        this(nodes, TransactionSource.fromFleet(nodes.getFleet(), manager.getTransactionManager()),
+                new TransactionTemplate(manager));
+    }
+
     @Override
     public XalogClient getClient(String storeName) {
         return nodes.getClient(storeName);
@@ -20,13 +26,13 @@ record SpringTransactionSource(XalogNodes nodes, JtaTransactionManager manager) 
     /** Spring's own flag is unset if JTA began the transaction. */
     @Override
     public boolean hasTransaction() {
-        return TransactionSource.fromFleet(nodes.getFleet(), manager.getTransactionManager()).hasTransaction();
+        return jtaSource.hasTransaction();
     }
 
     @Override
     public <R> R callTransaction(Function<Function<String, XalogSession>, R> work) {
         Map<String, XalogSession> sessions = new HashMap<>();
-        return new TransactionTemplate(manager)
-                .execute(status -> work.apply(storeName -> sessions.computeIfAbsent(storeName, nodes::getSession)));
+        return template.execute(
+                status -> work.apply(storeName -> sessions.computeIfAbsent(storeName, nodes::getSession)));
     }
 }

@@ -96,6 +96,25 @@ Not isolated. A build with field updates and that hour's other changes, to repli
 single node on tmpfs. With `one-counter.toml` on 50,000 keys it had 0.90; 0.82; 1.00 of the commits, and without the counter 0.89; 0.95; 0.86. So counters have lost nothing
 measurable by themselves. The larger `KeyLock` and the further steps of each lock request may be part of the common tenth.
 
+## A model tester's runs
+
+All used real processes, with segments of 1 MiB where they ran for long. The first two checkers reported a falsified commit.
+
+| Check | Size | Result |
+|---|---|---|
+| An exact model of every answer and every named holder, for one client with up to 20 branches in doubt on three rows. Every operation in any order, overlapping offsets, lengths of 7 to 4,097 bytes, both bounds, 64-bit extremes | 41,615 steps on single nodes and groups, with 102 kills, pauses, rebuilds, cleanings and power losses, which 331 branches spanned | No wrong value. [Wrong holders](bugs/unlocked-field-read-waits-for-other-fields.md) |
+| Eight threads book in two phases on two groups, under kills, pauses and rebuilds | 2,653 bookings; 53 fleet snapshots, 2,413 commits of their feeds, 10 restored backups and 8 restored times of an archive, with transactions in doubt | Nothing lost, split or oversold |
+| Ten processes wait on overlapping fields, rename their votes, and roll back running requests | 14,696 commits | Exact sums, also after a rebuild |
+| `xalog-harness chaos --all-faults`, alone and with `--failover` | 160 faults, 9 of them a node's power loss | No violation |
+| `jta-check --snapshots`, with both managers and PostgreSQL | 4,369 bookings | No violation |
+| A full volume under 58 branches that each add to 100 rows of 4,096 bytes, and a restart | | All committed |
+| A damaged row under a vote | One node, and two of three members | [A lost row](bugs/commit-damages-unreadable-row.md) |
+| 1,200 branches in doubt with 60 random ranges each | | [A slow restart](bugs/distinct-fields-slow-restart.md) |
+| Readers, scans and exclusive writers among 16 booking threads | 2 s each | None starved; the longest took 0.43 s |
+| Format 5, with leaders of both releases in the middle of a transaction; 23 command lines, most with bad input | | Clear errors |
+
+The chaos run's fields never overlap partly, because its checker treats each as a counter. Only the first and the third check, and the simulation, cover that.
+
 ## Not built
 
 A prefetch of the held rows after a promotion. Their commits read them concurrently, and a hot row is read by its first update.

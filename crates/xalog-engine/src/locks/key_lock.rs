@@ -108,6 +108,11 @@ impl KeyLock {
         self.list_groups().find_map(|(_, holders)| holders.get_oldest()).map(|holder| holder.hold)
     }
 
+    pub fn find_hold(&mut self, owner: &BranchId) -> Option<Hold> {
+        let readers = self.field_locks.as_mut().map(|locks| &mut locks.readers);
+        self.holders.find_holder(owner).or_else(|| readers?.find_holder(owner)).map(|holder| holder.hold)
+    }
+
     /// Finds a holder that conflicts with `mode` or `fields`, and satisfies `is_match`.
     pub fn find_holder(
         &self,

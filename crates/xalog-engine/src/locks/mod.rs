@@ -381,6 +381,11 @@ impl LockTable {
         self.lock_bucket(hash).locks.find_lock(hash, key)?.get_oldest_hold()
     }
 
+    pub fn find_hold(&self, key: &Key, owner: &BranchId) -> Option<Hold> {
+        let hash = KeyHash::from_key(key);
+        self.lock_bucket(hash).locks.find_lock(hash, key)?.find_hold(owner)
+    }
+
     pub fn is_held_for_writing(&self, key: &Key) -> bool {
         let hash = KeyHash::from_key(key);
         self.lock_bucket(hash).locks.find_lock(hash, key).is_some_and(|lock| lock.is_held_for_writing())

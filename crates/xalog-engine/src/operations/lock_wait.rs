@@ -62,7 +62,7 @@ impl<'a> OperationExecutor<'a> {
             return Ok(false);
         };
         if !is_last_committed {
-            return Err(self.refuse_lock_conflict(blocker, LockMode::Shared));
+            return Err(self.refuse_lock_conflict(blocker, LockMode::for_read(fields)));
         }
         // Without a grant, it is unknown which decisions of earlier writers the read reveals.
         self.durable_at = self.node.log.get_end_position().sequence;
@@ -231,7 +231,12 @@ impl<'a> OperationExecutor<'a> {
             if self.may_wait() { "its queue is full or the wait was too long, although " } else { "" };
         let detail =
             format!("; {reason}lock_timeout_ms is {}", self.wait_parameters.lock_timeout.as_millis());
-        let hold_age = node.locks.get_oldest_hold(key).map(|hold| hold.grant_time.elapsed());
+        // The oldest holder may have only other fields, for hours.
+        let hold = match mode.has_fields() {
+            true => node.locks.find_hold(key, &blocker.id),
+            false => node.locks.get_oldest_hold(key),
+        };
+        let hold_age = hold.map(|hold| hold.grant_time.elapsed());
         let delay =
             node.contention.schedule_retry(key, mode, &self.wait_parameters, hold_age.unwrap_or_default());
         let mut refusal = blocker.into_refusal("is locked by", &detail);

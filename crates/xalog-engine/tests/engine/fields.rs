@@ -419,6 +419,25 @@ async fn a_lock_conflict_names_a_holder_of_the_requested_bytes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_retry_advice_ignores_a_branch_in_doubt_that_holds_other_fields() {
+    let node = create_sailing(10).await;
+    node.start("in doubt", vec![update("sailing", [add_field(WEIGHT, -1)])], Prepare).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    node.start("slots", book_slots(6), Prepare).await.unwrap();
+    let unlocked_get = build_ranged_get(&[(SLOTS, 8)], Get { read_committed: true, ..Get::default() });
+    let cases = [
+        (book_slots(5).remove(0), false),
+        (get_field(SLOTS), false),
+        (unlocked_get, false),
+        (get_field(WEIGHT), true),
+    ];
+    for (index, (operation, is_stalled)) in cases.into_iter().enumerate() {
+        let error = node.start(&index.to_string(), vec![operation], Commit).await.unwrap_err();
+        assert_eq!((error.code(), error.retry_after_us >= 500_000), (LockConflict, is_stalled), "{index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_behind_a_waiter_names_the_holder_that_blocks_that_waiter() {
     let node = create_sailing(10).await;
     node.start("weight", vec![update("sailing", [add_field(WEIGHT, -1)])], Prepare).await.unwrap();

@@ -21,14 +21,23 @@ Names are reused after a crash or a failover, so a saved header may describe ano
 - One incarnation writes one log. If a head segment starts with a batch of the same incarnation, the logs before it are equal.
 - A manifest that lists a sealed segment descends from a manifest of its writer. Later incarnations allocate higher numbers, so each lower name means the same file in both.
 
-A mismatch discards the saved headers of that kind. One listing of the directory finds deleted files.
+A mismatch discards the saved headers of that kind. Those two segments are [not proven themselves](bugs/saved-header-has-outdated-length.md), so they are always opened. One listing of the directory finds deleted files.
 
 ## Costs
 
 - The file has about 14 bytes for each segment, and is rewritten after 256 new ones, which is 16 GiB of log. A store with fewer segments has none.
-- In a larger store, an old segment that is truncated while the member is stopped is found by the scrub or a read, and no longer by the first file set. A backup's directory has no scrub, so it saves no headers.
+- In a larger store, an old segment that is truncated or [replaced](bugs/replaced-segment-is-kept.md) while the member is stopped is found by the scrub or a read, and no longer by the first file set. A backup's directory has no scrub, so it saves no headers.
 - The first start after an upgrade or a full copy still reads every header once.
 
 ## Result
 
 In the simulation, the operations of a start, a failover and a follower's return no longer grow between 300 and 900 segments. Before, each member opened and read each segment.
+
+## A second reader
+
+A model tester checked the proof, and ran groups of three on real processes, with 650 to 1,350 segments and two segment sizes. It found the two bugs that are linked above.
+
+| Check | Result |
+|---|---|
+| 31 events under load: leaders killed while they clean, a reverted `log/`, the header file of another member or time, switches between 4f113357 and this release, backups by either | Each member served every row as the leader, and `verify` passed. The 1,638 sealed segments that all three had were equal |
+| Two old segments truncated on a stopped follower | Its scrub had both replaced 33 s after the start |

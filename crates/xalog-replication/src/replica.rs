@@ -218,7 +218,10 @@ impl Replica {
         let Some((directory, Some(tip))) = self.get_log() else {
             return self.check_segment_of_damaged_copy(segment);
         };
-        let find_damage = || directory.find_segment_damage(segment, 0, tip);
+        let find_damage = || match self.files.is_segment_replaced(&directory, segment)? {
+            true => Ok(Some(0)),
+            false => directory.find_segment_damage(segment, 0, tip),
+        };
         if (segment.is_head() && segment > tip.last_batch.segment) || find_damage()?.is_none() {
             return Ok(true);
         }

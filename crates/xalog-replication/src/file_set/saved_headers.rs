@@ -4,10 +4,12 @@
 //! Nothing invalidates the file. A reader checks its highest head segment and its highest sealed one, which proves the
 //! lower ones. One incarnation writes one log, so equal head segments have equal predecessors. A manifest that lists a
 //! sealed segment descends from its writer's, and no later incarnation reuses a lower number.
+//!
+//! The checked segment itself is not proven, because a failover may have replaced the batches after its first one.
 
 use std::collections::BTreeSet;
 
-use xalog_log::{IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, metadata_file};
+use xalog_log::{IoAction, IoContext, LogDirectory, LogError, LogTip, Manifest, SegmentId, metadata_file};
 
 use super::{StoreFiles, catch_file_damage};
 
@@ -62,11 +64,22 @@ impl StoreFiles {
             };
             let reader = self.open_segment(directory.join(segment.to_string()), segment, salt);
             let header = catch_file_damage(reader.and_then(|mut reader| reader.read_header(0)))?.flatten();
-            if header.is_none_or(|header| header.incarnation != incarnation) {
-                headers.retain(|header| !is_of_kind(header));
-            }
+            let is_same_history = header.is_some_and(|header| header.incarnation == incarnation);
+            headers.retain(|header| !is_of_kind(header) || (is_same_history && header.0 < segment));
         }
         Ok(headers)
+    }
+
+    /// Whether the file of `segment` is of another history than its known header. No checksum shows that, and a
+    /// listing does not open the file.
+    pub(crate) fn is_segment_replaced(
+        &self,
+        directory: &LogDirectory,
+        segment: SegmentId,
+    ) -> Result<bool, LogError> {
+        let Some(incarnation) = self.find_known_incarnation(segment) else { return Ok(false) };
+        let header = directory.open_reader(segment).and_then(|mut reader| reader.read_header(0));
+        Ok(catch_file_damage(header)?.flatten().is_some_and(|header| header.incarnation != incarnation))
     }
 }
 
@@ -172,6 +185,49 @@ mod tests {
         }
         disk.write_file("/data/index/segment-headers", &other_disk.read_file("/data/index/segment-headers"));
         assert_eq!(list_files(&disk, true).0.unwrap(), expected_files);
+    }
+
+    /// A failover can replace the rest of a full head segment, and a follower extends the file but not its listed length.
+    #[tokio::test(start_paused = true)]
+    async fn the_last_saved_head_segment_may_have_grown_in_another_history() {
+        let disk = create_empty_store();
+        fill_store(&disk, 1).await;
+        list_files(&disk, true).0.unwrap();
+        let content = metadata_file::decode::<(u64, Vec<SegmentHeader>)>(
+            &disk.read_file("/data/index/segment-headers"),
+            Path::new(FILE_NAME),
+        );
+        let segments = content.unwrap().1.into_iter().map(|header| header.0);
+        let path = format!("/data/log/{}", segments.filter(|segment| segment.is_head()).max().unwrap());
+        disk.write_file(&path, &[disk.read_file(&path), vec![0; SEGMENT_SIZE]].concat());
+        let [files, expected_files] =
+            [true, false].map(|saves_headers| list_files(&disk, saves_headers).0.unwrap());
+        assert_eq!(files.iter().zip(&expected_files).find(|(file, expected)| file != expected), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_scrub_finds_an_intact_segment_of_another_history() {
+        let disk = create_empty_store();
+        let other_disk = disk.fork(2);
+        fill_store(&disk, 1).await;
+        fill_store(&other_disk, 2).await;
+        let files = list_files(&disk, true).0.unwrap();
+        let segments = Vec::from_iter(files.iter().filter_map(FileEntry::get_segment));
+        let replaced_segments = [false, true].map(|is_head| {
+            let segment = *segments.iter().find(|segment| segment.is_head() == is_head).unwrap();
+            let path = format!("/data/log/{segment}");
+            disk.write_file(&path, &other_disk.read_file(&path));
+            segment
+        });
+        let replica = Replica::open(&create_environment(&disk, 1), Path::new("/data")).unwrap();
+        replica.files.enable_saved_headers();
+        assert_eq!(replica.describe_store().unwrap().files, files);
+        let count_requests = || replica.repair_requests.lock().get_segment_count();
+        for segment in segments {
+            let earlier_count = count_requests();
+            assert!(replica.check_segment(segment).unwrap());
+            assert_eq!(count_requests() > earlier_count, replaced_segments.contains(&segment), "{segment}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -100,9 +100,13 @@ impl MemoryCharge {
         if total_bytes <= limit || fits_read_memory {
             return Ok(());
         }
+        let advice = match !self.is_read && self.reserved_bytes > limit {
+            true => "; this branch alone exceeds it, so divide the transaction or raise --branch-memory",
+            false => "",
+        };
         self.release_bytes(byte_count, flow_control);
         let message =
-            format!("branch memory would be {total_bytes} bytes, which exceeds the limit of {limit}");
+            format!("branch memory would be {total_bytes} bytes, which exceeds the limit of {limit}{advice}");
         Err(RequestError::from_limit(OverloadLimit::BranchMemory, message))
     }
 

@@ -54,6 +54,18 @@ async fn load_rows(node: &TestNode, row_count: usize) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refusal_says_whether_the_branch_alone_exceeds_the_branch_memory() {
+    let node = create_node(200_000);
+    node.start("holder", vec![put("held", "v".repeat(120_000))], Completion::Unspecified).await.unwrap();
+    for (value_length, exceeds_alone) in [(120_000, false), (210_000, true)] {
+        let operations = vec![put("key", "v".repeat(value_length))];
+        let error = node.start(&format!("branch-{value_length}"), operations, Commit).await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::Overloaded);
+        assert_eq!(error.message.contains("raise --branch-memory"), exceeds_alone, "{}", error.message);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn parallel_scans_that_exceed_the_branch_memory_all_make_progress() {
     const ROW_COUNT: usize = 10_000;
     // One response takes 220 kB.

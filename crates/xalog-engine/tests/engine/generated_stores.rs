@@ -125,15 +125,24 @@ async fn failed_writes_and_damage_of_the_mark_file_lose_no_row() {
     let path = Path::new("/data/index/marks");
     node.disk.schedule_fault(Fault { skip_count: 30, ..Fault::fail_next(IoKind::Write, "marks") });
     let damage_marks = async {
-        for _ in 0..8 {
-            let mut hold = node.scheduler.hold_point("cleaner.after_copy");
+        let mut bit_index = 0;
+        loop {
+            // Between a sweep and the pass that loads its marks.
+            let mut hold = node.scheduler.hold_point("cleaner.before_plan");
             hold.wait_until_reached().await;
-            (0..node.disk.read_file(path).len() as u64)
-                .step_by(500)
-                .for_each(|offset| node.disk.flip_bit(path, offset, 0));
+            if bit_index < 8 && node.disk.list_files("/data/index").contains(&path.into()) {
+                (0..node.disk.read_file(path).len() as u64)
+                    .step_by(500)
+                    .for_each(|offset| node.disk.flip_bit(path, offset, bit_index));
+                bit_index += 1;
+            }
         }
     };
-    tokio::join!(node.engine.clean_log(), damage_marks).0.unwrap();
+    tokio::select! {
+        biased;
+        () = damage_marks => unreachable!("the loop never ends"),
+        result = node.engine.clean_log() => result.map(drop).unwrap(),
+    }
     assert_eq!(node.disk.take_injected_faults().len(), 1);
     assert!(node.engine.get_status().cleaner_lookup_count > 0);
     assert!(!node.disk.list_files("/data/index").contains(&path.into()));

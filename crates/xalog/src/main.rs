@@ -14,6 +14,7 @@ mod private_files;
 mod records;
 mod removed_arguments;
 mod restore_time;
+mod sort_directory;
 mod transaction_xid;
 
 use std::process::ExitCode;

@@ -13,7 +13,6 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
-use tempfile::TempDir;
 use xalog_backup::{check_backup, check_replica};
 use xalog_engine::{
     Environment, StoreError,
@@ -28,6 +27,7 @@ use crate::{
     arguments::ExplicitFlags,
     exit_status::{ExitStatus, find_exit_status},
     output::{create_byte_progress_bar, escape_bytes, insert_json_bytes, print_line},
+    sort_directory::SortDirectory,
 };
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 16;
@@ -132,11 +132,11 @@ pub fn choose_thread_count(threads: Option<NonZeroUsize>, store: &OfflineStore) 
 }
 
 /// Fails at once if the sort of a large store would fill the temporary directory after hours.
-fn create_sort_directory(sort_bytes: u64) -> Result<TempDir> {
+fn create_sort_directory(sort_bytes: u64) -> Result<SortDirectory> {
     let advice =
         format!("set TMPDIR to a directory with {} free, in which the keys are sorted", ByteSize(sort_bytes));
-    let directory = tempfile::tempdir().context(advice.clone())?;
-    let available_bytes = Environment::from_os().file_system.get_available_bytes(directory.path())?;
+    let directory = SortDirectory::create().context(advice.clone())?;
+    let available_bytes = Environment::from_os().file_system.get_available_bytes(directory.get_path())?;
     ensure!(
         available_bytes >= sort_bytes,
         "{:?} has {} free; {advice}",
@@ -154,12 +154,16 @@ fn verify_files(
     on_progress: &(dyn Fn(u64) + Sync),
     on_fault: &(dyn Fn(Fault) + Sync),
 ) -> Result<Verification> {
+    let on_fault = &|fault| {
+        SortDirectory::block_if_interrupted();
+        on_fault(fault);
+    };
     let (environment, sort_bytes) = (Environment::from_os(), store.estimate_sort_bytes());
     if sort_bytes > MAX_MEMORY_SORT_BYTES {
         let directory = create_sort_directory(sort_bytes)?;
         return Ok(store.verify_with_sort_directory(
             &environment,
-            directory.path(),
+            directory.get_path(),
             thread_count,
             on_progress,
             on_fault,
@@ -171,8 +175,8 @@ fn verify_files(
             on_fault(fault);
         }
     };
-    if let Ok(directory) = tempfile::tempdir() {
-        let path = directory.path();
+    if let Ok(directory) = SortDirectory::create() {
+        let path = directory.get_path();
         match store.verify_with_sort_directory(&environment, path, thread_count, on_progress, &on_new_fault) {
             Err(error) if error.is_storage_full() => {
                 eprintln!(

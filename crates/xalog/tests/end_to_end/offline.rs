@@ -5,9 +5,12 @@ mod dump;
 use std::{
     collections::BTreeMap,
     fs,
+    io::Write,
+    os::{fd::OwnedFd, unix::net::UnixStream},
     path::{Path, PathBuf},
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use xalog_client::operation;
 use xalog_engine::{Environment, replication::CheckpointHeader};
@@ -313,4 +316,26 @@ async fn verify_passes_an_intact_store_although_the_temporary_directory_is_full(
     let result = CommandResult::from(command.env("TMPDIR", directory.path()).output().unwrap());
     assert!(result.stderr.contains("TMPDIR is too small"), "{result:?}");
     result.assert_success();
+}
+
+#[tokio::test]
+async fn an_interrupted_verification_deletes_its_sort_directory() {
+    let (node, data_directory) = create_store().await;
+    let (path, offset) = find_bytes(&data_directory, "segment", "dead-value");
+    flip_byte(&path, offset);
+    for signal in [Signal::INT, Signal::TERM] {
+        // The report of the fault blocks on the full socket, so the sort cannot end before the signal.
+        let (_reader, mut writer) = UnixStream::pair().unwrap();
+        writer.set_nonblocking(true).unwrap();
+        while writer.write(&[0; 64]).is_ok() {}
+        writer.set_nonblocking(false).unwrap();
+        let (directory, mut command) = (create_directory(), node.process.build_command("verify"));
+        let mut child =
+            command.env("TMPDIR", directory.path()).stdout(OwnedFd::from(writer)).spawn().unwrap();
+        let count_entries = || fs::read_dir(directory.path()).unwrap().count();
+        wait_until("the sort directory exists", async || count_entries() > 0).await;
+        kill_process(Pid::from_child(&child), signal).unwrap();
+        let status = child.wait().unwrap();
+        assert_eq!((count_entries(), status.code()), (0, Some(128 + signal.as_raw())));
+    }
 }

@@ -41,3 +41,16 @@ JSON Lines costs about a tenth more CPU than before. The search for U+FFFD was a
 (2.9, 2.8 and 2.7 s against 1.2, 2.5 and 2.5). An array is slower because Serde reads a stream byte by byte.
 
 On the idle VM, with syncs of 0.44 ms, an earlier build imported 459,000 to 473,000 rows/s and exported 803,000 to 818,000.
+
+## Blocks of lines, and overwrites
+
+A model tester imported 90 files of JSON Lines whose line ends lay around the first boundary of 2 MiB, with three kinds of line end and three encodings. Every row and the line numbers of 45 errors were right.
+
+It also imported 600,000 scattered keys at a time into a store of 32 million small rows, on a node with `--threads 2` and eight cores, without LTO. New and existing keys alternated three times.
+
+| | New keys, rows/s | Existing keys, rows/s | For each existing key |
+|---|---|---|---|
+| ext4, in the page cache | 222,000, 218,000, 235,000 | 95,000, 96,000, 103,000 | 18 to 20 µs of CPU time, 0.01 context switches |
+| tmpfs | 234,000, 279,000, 270,000 | 42,000, 42,000, 35,000 | 78 to 99 µs, 2.3 to 2.7 context switches |
+
+A filter answers for a new key, whereas an overwrite reads an index block. tmpfs refuses `RWF_NOWAIT`, so each such read moves to a thread. That part does not occur on a disk, and tmpfs is not supported, so nothing was changed. On ext4 the two request threads were nearly saturated.

@@ -66,3 +66,17 @@ No index of 2 TB was measured. By extrapolation, its 800 tables add at most one 
 A third of the simulation's workloads send range deletes with `returns_keys`. The model checks the node's choice of keys, and then the reported keys as ordinary deletes. Three planted bugs, switched on in one build of the first version, were each found within 800 schedules: an insert in doubt that is not named, an outdated plan, and a refused lock that is ignored.
 
 The changed workloads also gave the fuzzer of checkpoints a new input. Recovery had checked the counters of prepared increments only if the checkpoint had at least one counter, and the next checkpoint then panicked. It now always checks them.
+
+## A second check
+
+A model tester compared the rows, the counts and the change feed with a model, on real processes, and found no fault.
+
+| Check | Count |
+|---|---|
+| Random bounds on binary keys beside keys in doubt, in the command line and in Python | 400 selections, of which 144 were refused without effect |
+| Random bounds in Java | 200 |
+| Random bounds under access rules | 200 |
+| 300,000 rows in a group with field updates and a counter in doubt: a killed or paused leader, an interrupted or killed command, a snapshot | 7 runs |
+| Increments that race with deletes of their keys | 3,021 |
+| A full volume | 1,250,000 rows deleted |
+| A node of 4f113357 | Refused by the command line and Python |

@@ -19,3 +19,7 @@ The scrub saves it after each GiB, which is about once a minute. A smaller store
 | **As many bytes as the run copies, at least 1 GiB, in rotation** | Chosen. The cost follows the change, and a small backup is still read whole. `--check-all` reads everything |
 
 The position is saved only after the installation, so an interrupted run finds the same damage again. A run therefore reads twice what it copies: its own writes, and as much again. It also still reads one header of each segment.
+
+## A second check
+
+A model tester damaged 15 segments of a backup of 3.3 GiB, of one store and of a fleet. Three runs replaced 7, 4 and 4 of them, and `--check-all` replaced all at once. 4f113357 continued, verified and restored such a backup.

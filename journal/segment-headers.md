@@ -41,3 +41,4 @@ A model tester checked the proof, and ran groups of three on real processes, wit
 |---|---|
 | 31 events under load: leaders killed while they clean, a reverted `log/`, the header file of another member or time, switches between 4f113357 and this release, backups by either | Each member served every row as the leader, and `verify` passed. The 1,638 sealed segments that all three had were equal |
 | Two old segments truncated on a stopped follower | Its scrub had both replaced 33 s after the start |
+| The same member leads at once, and fills an empty one | It repaired both from the third member during the copy |

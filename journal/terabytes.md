@@ -66,3 +66,13 @@ Tombstones keep growing during the sweeps that free them. The wait before such a
 | **The old cache, plus what the filters need, up to half** | A node takes memory in proportion to its index, also when an import fills an empty store |
 
 Below 2 GiB the cache and the branch memory shrink too.
+
+A branch of 99,000 values of 650 bytes is within the protocol's limits. In a cgroup of 512 MiB, 4f113357 commits it, but the new default of 128 MiB refuses it at every attempt. A model tester found that, and left the default: four clients with branches of 64 MiB already took the node to 406 MiB, and a refusal is better than a kill. The message now names the flag.
+
+## A second check
+
+A model tester ran a node with a cache of 256 KiB and 600,000 rows under overwrites. While `index/marks` existed, it cut the power 16 times, filled the volume up to 9 times, and truncated or deleted the file 23 times. No row was lost, also after a rebuild.
+
+It planted two bugs. The simulation found lost marks at seed 60. An ignored checksum error survived, because the test damaged the file only after its last use. The test now damages it between the sweep and the pass.
+
+Four power losses of a group with 3,000 segments, each with the leader's last six commits zeroed, lost nothing. The format was 5, and `verify` of both releases reported the damage. Twice the group restarted on 4f113357.

@@ -35,3 +35,7 @@ That is 1.4 to 1.6 times a rebuild. The earlier `verify` was not timed on this s
 - If damage stops the sort itself, as a damaged live list does, only the entries of damaged segments are checked.
 
 A false report would send an operator to delete a good index. So the simulation now runs `verify` on the disk that each crash of its random schedules leaves, and requires no fault. My first version of that check also ran in tests that inject damage, and failed two of them.
+
+## A second check
+
+A model tester damaged 144 copies of a store with a flipped bit, a zeroed block, a truncation or a deleted file. `verify` reported 131. The other 13 were in head segments, apparently after the last batch: every record and value was still counted. It reported no fault in the intact stores of its other checks, among them one of 34 million rows. With 86 MiB free in `TMPDIR`, that one failed in 0.6 s with the needed size. An interrupted run [left its sort behind](bugs/interrupted-verify-leaves-its-sort.md).

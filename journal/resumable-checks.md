@@ -23,3 +23,5 @@ The position is saved only after the installation, so an interrupted run finds t
 ## A second check
 
 A model tester damaged 15 segments of a backup of 3.3 GiB, of one store and of a fleet. Three runs replaced 7, 4 and 4 of them, and `--check-all` replaced all at once. 4f113357 continued, verified and restored such a backup.
+
+A node with 5,500 segments was killed after its scrub had saved a position. The next process reported a damaged segment after that position 44 s after its start, and had not reread one before it.

@@ -323,3 +323,16 @@ A model that wrote none of them read each change to an existing test, checker or
 
 - `commit_that_a_process_with_a_copy_of_the_log_has_rolled_back_is_not_reported_as_complete` failed 21 of 1,200 runs. A trace showed that the owner had reconnected before the node saw the copy's stream end, so the node revoked the owner again, and the commit's outcome stayed unknown. That answer is right. The test now restarts the nodes instead of closing the connections, and has the same assertions.
 - `FleetSnapshotTest` failed 4 of 18 runs beside other work, because `xalog clean` lost its node. In the two logs that were read, the leader had handed over for lack of CPU time. The tests now repeat the command on a new leader. One more run waited in vain for both followers to count, at a load of 280. Its logs were deleted, and the cause is unknown. A failed Java test now keeps its directory.
+
+## The standby, a full volume, the offline check and two unknown outcomes
+
+A model that wrote none of the first four changes read and ran them. It made the last two, which have had no second reader.
+
+| Change | Verdict |
+|---|---|
+| `a_promoted_standby_equals_a_recovery` sends the batches before it stages (146194da) | Weaker: no promotion directly followed a staging with an unreplayed log. A new test compares those 12 promotions with a recovery, without the assertion on timing that had failed |
+| `SETTLING_TIME` of 120 ms instead of 20 (947efb1d) | As strict. It follows the standby's interval, and allows one replay where it allowed four |
+| `deletes_on_a_full_volume_wait_…` settles first, and leaves 3 MiB instead of 4 (c5822cc1) | As strict, but less space could have refused the deletes before the memtables did. It now asserts their size at the refusal |
+| `verify_offline` runs only in the random schedules (c5822cc1) | Weaker than necessary: only the callers that inject damage needed the exemption. It runs again in the exhaustive schedules, the races and two tests of a rebuild, for 5% more CPU time in one of them |
+| `DisklessTest`'s lost votes follow a read on both stores, as do those of `FleetManagerTest`'s unknown outcome | They failed with `attempts=2` and `3`. Without a lock, [a slow store votes first](slow-store.md). After its failure the other is never asked, so the rollback is certain, and the retry is right. One first response of 160 ms suffices. Delaying that response by 2 s gave 52 attempts without the read, and one with it. The assertions are the same |
+| The tests of a server's waiting threads first give the backlog an age of 15 s | [The rule has changed](saturated-rows.md#only-a-lasting-backlog). The assertions on the limit are the same |

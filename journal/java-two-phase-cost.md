@@ -125,3 +125,13 @@ Two changes of the decision log came with it. Syncs in tmpfs cost nothing, so **
 - **A removal** took two syncs, which the next booking's start record could wait for. It is now written without one, and the next batch overwrites it, so only the last batch can be torn, as before. Keeping it in memory until that batch† would widen [the interval of a finished record](bugs/k66-narayana-keeps-finished-record.md) to 100 ms for every crash of a JVM, and not only for a power loss.
 
 **Overlapping PostgreSQL's vote** was not built. Narayana calls the resources in order, so it helps only if PostgreSQL is enlisted first, and the fleet's branch would need a vote that the manager has not asked for yet. It would save one of seven serial syncs.
+
+### A model tester's runs
+
+| Check | Result |
+|---|---|
+| 545 bookings on two or three stores, with an operator's commit or rollback of random branches after the votes, during pauses, restarts, failovers, held requests and reset connections. Some nodes and members ran `4f113357` | 525 callers got the true outcome or `HeuristicMixedException` |
+| The other 20, in which the operator's branch stayed unreachable beyond the request timeout | 19 got success and one `RollbackException`, although the operator had decided the other way. So did 6 of 68 with the client and nodes of `4f113357`. No answer exists that the caller could wait for, and the manual now says so |
+| 182 more on groups, with follower confirmation and without an outage of that length | Each caller got the true outcome or `HeuristicMixedException` |
+| 69 power losses of the decision log's volume and kills of the JVM, during the work, after one or all votes, the decision, one commit or the removal, and at random times. Every third JVM had the client of `4f113357` | No booking was split, lost or left in doubt. The checker reports a row that is deleted on one store |
+| A lock conflict on one store beside a failed condition on another, 500 times | Each caller got the condition |

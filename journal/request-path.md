@@ -117,3 +117,17 @@ The cause of the further failures was not isolated.
 - **Syncs.** The writer thread and the followers' append threads take 290 µs of a group's 660, and kernel threads 59. No interface made a sync cheaper. Only fewer batches help, and `--sync-interval` buys those with latency.
 - **The request thread's 250 µs** have no part worth more than a few percent. A smaller footprint of code, through a profile-guided build, is the untried remedy; it was [measured only at saturation](hot-path.md#each-change-by-itself).
 - **Latency between zones.** A request on a leader waits for its followers for 58% of its time. The roofline program saves that second crossing with a follower's confirmation.
+
+## A model tester's runs
+
+They are from a busy VM with data in tmpfs, and use two groups and a Java fleet.
+
+| Check | `4f113357` | Now |
+|---|---|---|
+| A leader gets SIGSTOP just after a quiet JVM's booking, about 20 times. Its row is readable this long after another row, ms | 1 to 58 | 1 to 76. In one more, the other row preceded the signal, and the row took 812 ms |
+| Closing a fleet after one booking, ms | 18 to 47 | 16 to 27 |
+| Closing it under eight threads, ms | 25 to 70 | 29 to 307 at first, and now 22 to 41 |
+| That with `--sync-interval 50ms`, and with syncs of 60 ms | 161 to 360; 322 to 482 | 123 to 420; 236 to 379 |
+| A promotion after a SIGKILL with 1,024 branches in flight, ms | 389, 136, 107, 33 | 111, 46, 143, 34 |
+
+A commit whose votes arrived during `close` had its acknowledgement deferred, and nothing else followed on its stream. A closing fleet now defers none. In all eight promotions, the standby had replayed the whole log before the election ended.

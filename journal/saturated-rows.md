@@ -41,11 +41,34 @@ No booking without a hot row failed. **The goal is met in the four runs with a w
 | Before | 639; 1,294; 553 | 0; 0; 0 | 2; 3; 2 |
 | After | 618; 397; 23 | 2,812; 2,480; 491 | 3; 3; 1 |
 
-**That is the cost:** a burst's hot bookings now fail where they used to wait, and the backlog drains no sooner. A refused booking's turn stays reserved in the node, so those that do wait sleep longer than the key needs. Telling the node the longest turn that the caller would accept was not built.
+**That was the cost of this first version:** a burst's hot bookings failed where they used to wait, and the backlog drained no sooner. A refused booking's turn stays reserved in the node, so those that do wait sleep longer than the key needs. Telling the node the longest turn that the caller would accept was not built.
 
-Cold JVMs probably pay too. At 4,000/s, 964 to 1,280 bookings failed with the warm-up, against 62 to 81 in 4f113357. That build had other changes as well.
+Cold JVMs paid too. At 4,000/s, 964 to 1,280 bookings failed with the warm-up, against 62 to 81 in 4f113357. That build had other changes as well.
 
-Python has the same rule, with a test and no measurement.
+### Only a lasting backlog
+
+A model tester changed that. A burst's excess has to be somewhere: either it fails, or it holds threads and delays the other requests. Its start looks like that of a lasting excess, so only time tells them apart.
+
+| Option | Result |
+|---|---|
+| A larger share of the threads† | The burst above refused 55 to 312 bookings in each JVM of 64 threads |
+| The server states how long its requests queue† | That is the harm itself, but the servers' pools do not report it alike |
+| Time above the limit† | Refusals keep a pool at the limit, so they would end their own cause |
+| The limit applies after 10 s in which over a quarter of the threads wait | The burst below took 11 s to drain, and lost its last bookings |
+| **After 15 s** | Other time counts against it, so that neither a brief gap resets it nor rare bursts add up |
+
+The runs had two groups and three JVMs on 8 cores of a busy VM, with data in tmpfs, reads, and Zipf 0.9 over 50,000 rows. All used the same new nodes, and every audit passed. Each figure is one run, and the variants did not alternate.
+
+| A threefold burst of 5 s from 550/s | Failed, without and with the warm-up | p99 without a hot row, ms |
+|---|---|---|
+| The client of `4f113357` | At most 2; 2 | 3,342 |
+| The limit at once | 1,808; 1,997 | 631 |
+| After 10 s | 176; 179 | 3,211 |
+| **After 15 s,** twice | 0; 4, and 0; 4 | 1,950 and 1,630 |
+
+At a lasting 1,500/s and after 38 s, that p99 was 38 ms while 625 bookings failed, against 15 ms and 297 with the limit at once. **The cost is that a lasting excess delays other requests as in `4f113357` for 15 s, and until their queue has drained.** So the tables above now need a longer warm-up. They were not repeated, nor was the run at 4,000/s. A burst's p99 is normal only 5 to 6 s after its end, which is the time that the hot row needs for its backlog.
+
+Python has the same rule, with tests and no measurement.
 
 ## The concurrency limit
 

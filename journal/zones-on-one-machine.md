@@ -54,6 +54,17 @@ No leader was a straggler: they differ by about 1%. At 5,000/s, bookings without
 
 Without conflicts, **the twelve members wait for the disk that they share.** A sync takes 2.7 ms instead of 0.6, a request spends 94% of its time waiting for its own or for a follower's, and 39% of the cores are idle. The loop has only 576 threads, so that latency sets the rate. Members with disks of their own do not have this limit, and it is no reason for a change.
 
-Behind it is CPU time: 626 µs for a booking would fill 30 cores at 48,000/s, which is an extrapolation, and half of the roofline's rate. The leaders have 254 µs of it, the followers about 130 and the JVMs 235. The two requests of a booking account for 12 of its 21 ms; the rest is outside the leaders' timers, and was not divided further.
+Behind it is CPU time: 626 µs for a booking would fill 30 cores at 48,000/s, which is an extrapolation, and half of the roofline's rate. The leaders have 254 µs of it, the followers about 130 and the JVMs 235. A booking takes a mean of 21 ms and a request on a leader 6; the time outside the leaders was not divided further.
 
 With exclusive rows and skew, the hottest row remains the bound: at Zipf 0.99, 70% of the cores were idle.
+
+## A single node
+
+[An earlier series](field-updates.md#cost-for-other-workloads) suggested that a saturated node commits a tenth less than 4f113357. Builds without LTO ran `single-node.toml` on tmpfs for 6 s, with three cores for the node and the same generator for both, while other jobs loaded the VM. Figures are ba9b8bbf's branches/s over those of 4f113357.
+
+| Method | Ratios | Median |
+|---|---|---|
+| In alternation, a million rows | 0.92; 0.80; 1.03 | 0.92 |
+| Both at once on neighbouring cores, which they swapped for each run; 200,000 rows | 0.99; 1.18; 1.30; 0.96; 0.97; 0.94 | 0.98 |
+
+4f113357's own runs differed by up to 41%, so neither series can show a tenth. `perf` found no cause in the third alternating pair. Of 100,000 samples, the lock request had 517 against 408, and no function outside the kernel's scheduler and interrupts grew by more than 200. Nothing was changed. tmpfs is also a poor test: it refuses non-blocking reads, and the blocking threads took 27% of the samples in both builds.

@@ -52,6 +52,6 @@ The members, the JVMs and the delay relay shared 8 cores of an AMD EPYC VM, whos
 
 The aims were 10,000 holds/s and under 15%. **The first was missed, and the second is not shown:** the median is 15%, and the same variant varies by more than that between runs. Further runs of 60 s, without a control, gave 5,502 holds/s with 3 JVMs of 128 threads, and 7,676 with 2 of 96 and the requests' records on `billing`. On the other 24 cores, beside their load, three runs gave 1,257 to 4,583.
 
-The sailing is not the limit. In samples of 3 s, no member reported a lock wait or a conflict. At 11,400 holds/s, the request thread of its leader used 0.30 cores, as did that of the customers' leader, and the shipments' leader used 0.69. So the name checks cost little: a sailing's update has 10 field operations, and a customer's 4. At 611 µs, 10,000 holds/s need 6.1 cores, and the relay most of another.
+The sailing is not the limit. In samples of 3 s, no member reported a lock wait or a conflict. In the run of 6,847 holds/s, the request thread of its leader used 0.30 cores, as did that of the customers' leader, and the shipments' leader used 0.69. So the name checks cost little: a sailing's update has 10 field operations, and a customer's 4. At 611 µs, 10,000 holds/s need 6.1 cores, and the relay most of another.
 
 The JVMs' difference is unexplained. In a loop on one thread, the layer's encodings take under 5 µs for a hold: 0.8 for the request, 0.7 for a row, and 0.1 to 0.6 for a key. Compilation that continues after the warm-up, and cold caches after each thread switch, are guesses; no profile was taken.

@@ -65,3 +65,44 @@ not modelled, and a mistake there marks a healthy store stale.
 - A follower answers one stream's tokens in order. That needs no IDs, and limits its waiters to one for each stream.
 - Clients use the shortest round trip ever seen on a connection. A moving average would turn the option on under load, just when CPU time is short.
 - A client in the leader's zone opens no further connection, because the leader's round trip alone rules out a gain.
+
+## Measurements
+
+All are of `benchmarks/fleet` on one machine, with four groups of three, TLS and three JVMs, at `7701b79b`. They last 8 s, so they rank options and no more.
+The control is the same build with `-Dxalog.followerConfirmation=off`. Every audit passed.
+
+**Crossings** are p50 divided by the round trip between zones, so they include about 5 ms of other work. Each is one run at 60 uniform bookings/s, on a busy
+machine with its data in memory.
+
+| A booking | Goal | Off, at 60 ms | Auto, at 20 ms | Auto, at 60 ms |
+|---|---|---|---|---|
+| One phase | 1 | 2.1 | 1.3 | 2.7‡ |
+| One phase, reading first | 2 | 4.3 | 2.4 | 3.2‡ |
+| Two phases | 2 | 4.2 | 2.5 | 2.4 |
+| Two phases, reading first | 3 | 6.3 | 3.5 | 3.3 |
+
+‡ Test suites ran beside these, and one or two threads of each leader were waiting for a core.
+
+**With 1 ms between zones,** at 1,000 one-phase bookings/s on 16 cores of an AMD EPYC VM without LTO, where an idle sync took 0.4 to 0.9 ms. Off and auto
+alternated. The VM's host was overloaded in the first two rounds, whose syncs took up to 5 ms, so only the third compares the options.
+
+| Round | Seconds that the VM's CPUs waited for the host | Blind, p50 in ms: off; auto | Reading first: off; auto |
+|---|---|---|---|
+| 1 | 1,259 | 29.8; 34.0 | 66.6; 62.7 |
+| 2 | 565 | 11.9; 5.73 | 23.8; 10.6 |
+| 3 | 3 | **5.18; 4.08** | **9.54; 7.07** |
+
+The aim was a quarter less. Reading first, p50 fell by 26%, and p99 from 20.1 to 16.5 ms. Blind, p50 fell by 21%, and p99 from 11.0 to 8.4 ms. That is the whole
+crossing of 1 ms, and it misses the aim because the other 3 ms are a sync and computation.
+
+**CPU time** for a booking rose from 4,655 to 4,812 µs blind (3%), and from 4,951 to 5,564 µs reading first (12%), in round 3. In the runs at 60 ms it rose by 10
+to 20%. A saturated fleet was not measured. Clients do not turn the option off when CPU time is short, so use `off` there.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `group.pml` | All 15 mutations are refuted, in 2 minutes of one core. The bounds of `check large` have passed only with an earlier copy of the model |
+| The simulation | 100 group seeds and 8 directed tests pass, and all 8 planted bugs are caught |
+| `jta-check --follower-confirmation=on`, two rounds with snapshots, and two with access rules | No violation in 27,730 attempts. On loopback the ordinary response often comes first |
+| The Rust client and coordinator, forced on, while leaders and followers are killed | Each booking commits once. `xalog-harness chaos` does not cover it, because its proxy hides the members |

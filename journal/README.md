@@ -676,6 +676,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Read errors for 70 s give every store a gap, although no object is damaged](bugs/long-read-error-breaks-chains.md)
 - [A lost, old or damaged manager's log rolls back decided branches if its ID file survives](bugs/lost-log-with-id-file.md)
 - [A running node exits when its `reserve` file is lost](bugs/lost-reserve-stops-the-node.md)
+- [Under Atomikos, a failover of PostgreSQL can still roll back half of a logged commit](bugs/atomikos-timer-outruns-the-hazard.md)
 - [An archive in MinIO is never pruned](bugs/s3-archive-is-never-pruned.md)
 - [S3 requests that get no response for 5 s stop all rounds for 168 s](bugs/lost-responses-stop-rounds.md)
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)

@@ -29,8 +29,11 @@ final class CoordinatorObserver implements FSMEnterListener {
     private final AtomikosLog log;
     /** By ID. Atomikos's own lookup blocks during its shutdown, which in turn waits for these transactions. */
     private final Map<String, BranchResources> coordinators = new ConcurrentHashMap<>();
-    /** The transactions that are repeating a commit which a resource other than xalog's has not confirmed. */
-    private final Set<String> unconfirmedCommitIds = ConcurrentHashMap.newKeySet();
+    /**
+     * For each committing transaction with a resource other than xalog's, the thread that sends its first commits. It
+     * is empty once one of those has failed.
+     */
+    private final Map<String, Optional<Thread>> committingThreads = new ConcurrentHashMap<>();
     /** An ID stays for ever, because a database may finish a prepare at any time after its call has timed out. */
     private final Set<String> unconfirmedRollbackIds = ConcurrentHashMap.newKeySet();
 
@@ -45,7 +48,7 @@ final class CoordinatorObserver implements FSMEnterListener {
         }
         log.addTransaction(coordinator.getCoordinatorId());
         for (TxState state : TxState.values()) {
-            if (state.isOneOf(TxState.PREPARING, TxState.ABORTING) || state.isFinalStateForOltp()
+            if (state.isOneOf(TxState.PREPARING, TxState.COMMITTING, TxState.ABORTING) || state.isFinalStateForOltp()
                     || state.isHeuristic()) {
                 coordinator.addFSMEnterListener(this, state);
             }
@@ -72,6 +75,12 @@ final class CoordinatorObserver implements FSMEnterListener {
     @Override
     public void preEnter(FSMEnterEvent event) {
         CoordinatorImp coordinator = (CoordinatorImp) event.getSource();
+        if (event.getState() == TxState.COMMITTING) {
+            if (List.copyOf(coordinator.getParticipants()).stream().anyMatch(CoordinatorObserver::isPending)) {
+                committingThreads.putIfAbsent(coordinator.getCoordinatorId(), Optional.of(Thread.currentThread()));
+            }
+            return;
+        }
         findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::restoreResources);
         if (event.getState() == TxState.ABORTING && coordinator.getState() == TxState.ACTIVE) {
             findResources(coordinator.getCoordinatorId()).ifPresent(BranchResources::recordEndedBranches);
@@ -81,10 +90,7 @@ final class CoordinatorObserver implements FSMEnterListener {
             if (coordinator.getState() == TxState.ABORTING) {
                 unconfirmedRollbackIds.add(coordinator.getCoordinatorId());
             }
-            if (coordinator.isCommitted()
-                    && List.copyOf(coordinator.getParticipants()).stream().anyMatch(CoordinatorObserver::isPending)) {
-                unconfirmedCommitIds.add(coordinator.getCoordinatorId());
-            }
+            committingThreads.replace(coordinator.getCoordinatorId(), Optional.empty());
         }
         try {
             if (event.getState() == TxState.PREPARING) {
@@ -118,10 +124,13 @@ final class CoordinatorObserver implements FSMEnterListener {
 
     /**
      * Whether the transaction's record must outlast its coordinator. Atomikos takes XAER_NOTA from a repeated commit
-     * for success, but a PostgreSQL primary also gives it if its standby still has the branch prepared.
+     * for success, but a PostgreSQL primary also gives it if its standby still has the branch prepared. Its
+     * timer can repeat the commit before any listener learns of the failure, so the participants' states prove nothing.
+     * Only an end on the committing thread, without a heuristic state before it, shows that no commit was repeated.
      */
     boolean hasUnconfirmedCommit(String transactionId) {
-        return unconfirmedCommitIds.contains(transactionId);
+        Optional<Thread> currentThread = Optional.of(Thread.currentThread());
+        return !committingThreads.getOrDefault(transactionId, currentThread).equals(currentThread);
     }
 
     /** Whether the transaction's coordinator has decided to roll back, and a resource has failed in that rollback. */
@@ -142,7 +151,7 @@ final class CoordinatorObserver implements FSMEnterListener {
     @Override
     public void entered(FSMEnterEvent event) {
         if (event.getState().isOneOf(TxState.TERMINATED, TxState.ABANDONED)) {
-            unconfirmedCommitIds.remove(((CoordinatorImp) event.getSource()).getCoordinatorId());
+            committingThreads.remove(((CoordinatorImp) event.getSource()).getCoordinatorId());
         }
         if (event.getState().isFinalStateForOltp()) {
             coordinators.remove(((CoordinatorImp) event.getSource()).getCoordinatorId());

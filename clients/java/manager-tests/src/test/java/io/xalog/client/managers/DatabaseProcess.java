@@ -203,6 +203,7 @@ final class DatabaseProcess {
             }
             case "enlist-unreplicated" ->
                     transaction.enlistResource(new UnreplicatedResource(connection.getXAResource()));
+            case "delay-hazard" -> HazardDelay.addToCurrentTransaction();
             case "add-pool-listener" -> connection.addConnectionEventListener((ConnectionEventListener)
                     Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ConnectionEventListener.class},
                             (proxy, method, arguments) -> null));

@@ -347,6 +347,14 @@ class ResourceSafetyTest extends DatabaseFixture {
         assertEquals(List.of(1L, 1L), readCounters());
     }
 
+    @Test
+    void atomikosKeepsACommitThatItsTimerRepeatsBeforeTheFailureIsReported() throws Exception {
+        runSteps(Manager.ATOMIKOS, "begin write-node enlist-unreplicated insert delay-hazard commit-with-any-hazard"
+                + " report-status-and-wait", "");
+        waitUntil("recovery decides the branch", () -> queryCount("pg_prepared_xacts") == 0);
+        assertEquals(List.of(1L, 1L), readCounters());
+    }
+
     private void crashBetweenCommits() throws Exception {
         assertEquals("crashed",
                 runSteps("create-agroal-pool begin write-node crash-in-commit borrow-from-agroal insert commit"));

@@ -106,3 +106,31 @@ to 20%. A saturated fleet was not measured. Clients do not turn the option off w
 | The simulation | 100 group seeds and 8 directed tests pass, and all 8 planted bugs are caught |
 | `jta-check --follower-confirmation=on`, two rounds with snapshots, and two with access rules | No violation in 27,730 attempts. On loopback the ordinary response often comes first |
 | The Rust client and coordinator, forced on, while leaders and followers are killed | Each booking commits once. `xalog-harness chaos` does not cover it, because its proxy hides the members |
+
+## Independent test
+
+A model tester used the protocol from a client of its own, on real processes, for about 10 minutes with several groups at once. It found no defect. Proxies
+delayed the followers' acknowledgements by 30 or 80 ms, so that tokens arrived first. Clients stayed with deposed leaders, presented every token to every
+member, and sent their latest history point on each new stream.
+
+The groups had two, three and five voters. The 221 faults were leaders that were paused, killed or cut off from their followers only, lost acknowledgements, a
+lagging follower, old and empty disks, demotions, removals, additions and handovers.
+
+| Check | Count | Violations | Control: provisional responses used without confirmation |
+|---|---|---|---|
+| Acknowledged votes and commits exist at the end | 28,020, of which a follower confirmed 23,555 | 0 | 169 lost |
+| A confirmed read has every commit that was acknowledged before it | 32,755 | 0 | 1,558 stale |
+| A snapshot or backup right after a confirmed commit has it | 783 and 78 | 0 | |
+| A subscription from the present, on any member, starts after it | 1,403 | 0 | |
+
+No store was marked stale. Members of 4f113357 and a store before `finalize-upgrade` issued no token. A group of five issued some only during its start.
+
+The first reader's control found no stale read: it waited for each answer, so a deposed leader got no read after its successor's first commit. Only the 15,609
+confirmed reads of the pipelined reader can have met that case.
+
+`jta-check --follower-confirmation=on --snapshots` had no violation in two runs with 65 faults and 24,810 committed bookings, one of them with TLS and access
+rules. A third run ended without a verdict, because a paused JVM exited when the tester's shell did. A paused member got SIGHUP at such a moment too, so
+that is the probable cause; the same seed passed in a shell that stayed open. Four runs of the tester's client have no final audit, because their faults
+need an operator: an empty disk in a group of two, or beside other crashed members.
+
+The Rust client was only read. Power losses and the automatic choice of a follower were not tested.

@@ -94,7 +94,7 @@ one build, and each is the final code without one condition.
 
 Not isolated. A build with field updates and that hour's other changes, to replies and the log writer among them, committed less than `4f113357` in 4 s of a saturated
 single node on tmpfs. With `one-counter.toml` on 50,000 keys it had 0.90; 0.82; 1.00 of the commits, and without the counter 0.89; 0.95; 0.86. So counters have lost nothing
-measurable by themselves. The larger `KeyLock` and the further steps of each lock request may be part of the common tenth.
+measurable by themselves. The larger `KeyLock` and the further steps of each lock request seemed a possible cause of the common tenth, but [release builds on an idle VM](zones-on-one-machine.md#a-single-node) did not reproduce it.
 
 ## A model tester's runs
 

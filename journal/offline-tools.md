@@ -23,6 +23,21 @@ instead, and each connection commits its parts in order. Progress is the lowest 
 had to be closed: an unanswered commit is rolled back before its retry, and a resumed run opens a later session epoch,
 which fences whatever the killed run left in flight.
 
+## Import: its rate into a group
+
+The goal is 400 MiB/s, and **it is missed.** Release builds imported 4 million JSON Lines rows of 424 bytes with random keys (1.7 GiB) into a new group of three without TLS. One otherwise idle AMD EPYC VM of 32 cores ran everything over loopback, and its one disk synced in 0.2 ms. Each cell is one run of 7 to 11 s, so it only ranks. The command reported every row; none was read back.
+
+| Stores on | Connections | MiB/s: 4f113357; 44bf9cb9 | The command's CPU time, s | The leader's, s |
+|---|---|---|---|---|
+| tmpfs | 8 | 232; 232 | 9.8; 39 | 30; 30 |
+| tmpfs | 16 | 258; 229 | 9.6; 40 | 31; 32 |
+| The disk | 8 | 172; 188 | 9.9; 39 | 25; 25 |
+| The disk | 16 | 149; 204 | 9.7; 41 | 28; 27 |
+
+**Parsing on every core (39166ed3) shows no gain on tmpfs, and the command takes four times the CPU time,** nearly half of it in the kernel. The gain on the disk is one run each, and the log writer has changed too. So that mechanism has not earned its cost: bound its threads and measure it alone, or remove it.
+
+The leader takes 6 to 8 µs for a row, and a follower about 1.4. It averaged only 3 to 4.3 cores, and twice the connections did not raise that on tmpfs. So neither the cores nor the connections are the bound. The command checks every row before it writes any, so the servers idle for a part of each run. That part, and what serializes the writes, were not measured.
+
 ## Export: parallel ranges without knowing the keys
 
 The protocol has no split points. Splitting a range whenever a connection is idle need not terminate, because new ranges

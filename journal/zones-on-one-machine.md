@@ -67,4 +67,13 @@ With exclusive rows and skew, the hottest row remains the bound: at Zipf 0.99, 7
 | In alternation, a million rows | 0.92; 0.80; 1.03 | 0.92 |
 | Both at once on neighbouring cores, which they swapped for each run; 200,000 rows | 0.99; 1.18; 1.30; 0.96; 0.97; 0.94 | 0.98 |
 
-4f113357's own runs differed by up to 41%, so neither series can show a tenth. `perf` found no cause in the third alternating pair. Of 100,000 samples, the lock request had 517 against 408, and no function outside the kernel's scheduler and interrupts grew by more than 200. Nothing was changed. tmpfs is also a poor test: it refuses non-blocking reads, and the blocking threads took 27% of the samples in both builds.
+4f113357's own runs differed by up to 41%, so neither series can show a tenth. `perf` found no cause in the third alternating pair. Of 100,000 samples, the lock request had 517 against 408, and no function outside the kernel's scheduler and interrupts grew by more than 200. Nothing was changed. tmpfs is also a poor test: it refuses non-blocking reads, and the `tokio-rt-worker` threads, which presumably ran those reads, took 27% of the samples in both builds.
+
+**Release builds on an otherwise idle VM show no such loss.** They ran [the manual's command](../docs/performance.md#one-node) on the disk for 15 s, which only ranks them. The builds alternated, a sync took 0.19 to 0.29 ms, and every audit passed.
+
+| Build | Branches/s | p99, ms | The node's CPU time for a branch, µs |
+|---|---|---|---|
+| 4f113357 | 164,917; 181,916; 176,614 | 11.2; 9.9; 10.6 | 30.7; 28.5; 28.7 |
+| 44bf9cb9 | 176,735; 166,802; 178,417 | 9.9; 10.8; 10.3 | 30.1; 30.6; 29.3 |
+
+The median rates are equal. The median CPU time is 5% higher, which is within the range of 4f113357.

@@ -76,12 +76,13 @@ machine with its data in memory.
 
 | A booking | Goal | Off, at 60 ms | Auto, at 20 ms | Auto, at 60 ms |
 |---|---|---|---|---|
-| One phase | 1 | 2.1 | 1.3 | 2.7‡ |
-| One phase, reading first | 2 | 4.3 | 2.4 | 3.2‡ |
+| One phase | 1 | 2.1 | 1.3 | 1.1‡ |
+| One phase, reading first | 2 | 4.3 | 2.4 | 2.2‡ |
 | Two phases | 2 | 4.2 | 2.5 | 2.4 |
 | Two phases, reading first | 3 | 6.3 | 3.5 | 3.3 |
 
-‡ Test suites ran beside these, and one or two threads of each leader were waiting for a core.
+‡ The third run, in which no thread waited for a core. Two earlier ones gave 2.7 and 1.6, and 3.2 twice, while other work kept one or two threads of each
+leader waiting.
 
 **With 1 ms between zones,** at 1,000 one-phase bookings/s on 16 cores of an AMD EPYC VM without LTO, where an idle sync took 0.4 to 0.9 ms. Off and auto
 alternated. The VM's host was overloaded in the first two rounds, whose syncs took up to 5 ms, so only the third compares the options.
@@ -94,6 +95,9 @@ alternated. The VM's host was overloaded in the first two rounds, whose syncs to
 
 The aim was a quarter less. Reading first, p50 fell by 26%, and p99 from 20.1 to 16.5 ms. Blind, p50 fell by 21%, and p99 from 11.0 to 8.4 ms. That is the whole
 crossing of 1 ms, and it misses the aim because the other 3 ms are a sync and computation.
+
+A second series, of 500 blind bookings/s on 8 cores of a busy machine, gave 36.4, 8.10 and 4.70 ms off, and 10.8 and 3.68 ms on auto. Only the last two runs had
+equal syncs, of 0.37 ms, and they differ by 22%.
 
 **CPU time** for a booking rose from 4,655 to 4,812 µs blind (3%), and from 4,951 to 5,564 µs reading first (12%), in round 3. In the runs at 60 ms it rose by 10
 to 20%. A saturated fleet was not measured. Clients do not turn the option off when CPU time is short, so use `off` there.

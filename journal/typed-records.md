@@ -50,7 +50,7 @@ The members, the JVMs and the delay relay shared 8 cores of an AMD EPYC VM, whos
 | 1, 128, 10 | 6,847; 8,868 | 692; 481 | 44% | 265; 148 | 427; 333 |
 | 1, 192, 60 | 8,169; 9,114 | 611; 552 | 11% | 231; 171 | 380; 381 |
 
-The aims were 10,000 holds/s and under 15%. **The first was missed, and the second is not shown:** the median is 15%, and the same variant varies by more than that between runs. Further runs of 60 s, without a control, gave 5,502 holds/s with 3 JVMs of 128 threads, and 7,676 with 2 of 96 and the requests' records on `billing`. On the other 24 cores, beside their load, three runs gave 1,257 to 4,583.
+The aims were 10,000 holds/s and under 15%. **The first was missed, and the second is not shown:** the median is 15%, and the same variant varies by more than that between runs. Further runs of 60 s, without a control, gave 5,502 holds/s with 3 JVMs of 128 threads, and with the requests' records on `billing`, 7,676 with 2 of 96 and 8,814 with 1 of 192. The last had a p50 of 18.5 ms, a p99 of 51 ms and 600 µs for each hold, and left the cores 30% idle; what it waited for is unknown. On the other 24 cores, which other loads saturated, four runs gave 1,257 to 4,583.
 
 The sailing is not the limit. In samples of 3 s, no member reported a lock wait or a conflict. In the run of 6,847 holds/s, the request thread of its leader used 0.30 cores, as did that of the customers' leader, and the shipments' leader used 0.69. So the name checks cost little: a sailing's update has 10 field operations, and a customer's 4. At 611 µs, 10,000 holds/s need 6.1 cores, and the relay most of another.
 

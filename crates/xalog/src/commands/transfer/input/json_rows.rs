@@ -3,12 +3,10 @@
 use std::{
     borrow::Cow,
     fmt,
-    io::{BufReader, Read},
+    io::{BufRead, BufReader, Read},
 };
 
 use anyhow::Result;
-use memchr::memchr_iter;
-use rayon::prelude::*;
 use serde::{
     Deserialize, Deserializer as _,
     de::{Error as _, SeqAccess, Visitor},
@@ -20,8 +18,6 @@ use super::{
     fields::{Field, ValueType, decode_utf8, describe_ambiguous_number, quote_text},
 };
 use crate::output::escape_bytes;
-
-const BLOCK_LENGTH: u64 = 2 << 20;
 
 /// Raw values keep the digits of a number such as 1.10 or 2^70.
 #[derive(Deserialize)]
@@ -72,36 +68,22 @@ fn parse_row(json: &str, value_type: Option<ValueType>) -> RowResult {
     )
 }
 
-/// Parses the lines of one block on several threads, because one parses a third of what a group can store.
 fn read_lines(
-    mut text: impl Read,
+    mut text: impl BufRead,
     line_end: u8,
     value_type: Option<ValueType>,
     visit_row: &mut RowVisitor,
 ) -> Result<()> {
-    let parse_line = |line: &[u8]| {
-        let line = line.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(line).trim_ascii_end();
-        (!line.is_empty()).then(|| decode_utf8(line).and_then(|line| parse_row(line, value_type)))
-    };
-    let (mut block, mut line_number) = (Vec::new(), 0);
-    loop {
-        let is_last_block = text.by_ref().take(BLOCK_LENGTH).read_to_end(&mut block)? == 0;
-        let mut lines = Vec::new();
-        let mut parsed_length = 0;
-        for end in
-            memchr_iter(line_end, &block).map(|index| index + 1).chain(is_last_block.then_some(block.len()))
-        {
-            lines.push(&block[std::mem::replace(&mut parsed_length, end)..end]);
+    let (mut buffer, mut line_number) = (Vec::new(), 0);
+    while text.read_until(line_end, &mut buffer)? > 0 {
+        line_number += 1;
+        let line = buffer.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(&buffer).trim_ascii_end();
+        if !line.is_empty() {
+            visit_row(("line", line_number), decode_utf8(line).and_then(|line| parse_row(line, value_type)))?;
         }
-        for row in lines.into_par_iter().map(parse_line).collect::<Vec<_>>() {
-            line_number += 1;
-            row.map_or(Ok(()), |row| visit_row(("line", line_number), row))?;
-        }
-        if is_last_block {
-            return Ok(());
-        }
-        block.drain(..parsed_length);
+        buffer.clear();
     }
+    Ok(())
 }
 
 /// Passes each element to its function, until that returns false, so an array need not fit in memory.

@@ -34,7 +34,7 @@ The goal is 400 MiB/s, and **it is missed.** Release builds imported 4 million J
 | The disk | 8 | 172; 188 | 9.9; 39 | 25; 25 |
 | The disk | 16 | 149; 204 | 9.7; 41 | 28; 27 |
 
-**Parsing on every core (39166ed3) shows no gain on tmpfs, and the command takes four times the CPU time,** nearly half of it in the kernel. The gain on the disk is one run each, and the log writer has changed too. So that mechanism has not earned its cost: bound its threads and measure it alone, or remove it.
+**Parsing on every core (8a278722) shows no gain on tmpfs, and the command takes four times the CPU time,** nearly half of it in the kernel. The gain on the disk is one run each, and the log writer has changed too. So b0b113a9 removes it. I had expected the two passes over the file to be the limit.
 
 The leader takes 6 to 8 µs for a row, and a follower about 1.4. It averaged only 3 to 4.3 cores, and twice the connections did not raise that on tmpfs. So neither the cores nor the connections are the bound. The command checks every row before it writes any, so the servers idle for a part of each run. That part, and what serializes the writes, were not measured.
 
